@@ -93,7 +93,7 @@ add_dependencies(dsgd_ingest dsgd_arrow)
 
 dsgd_add_module(local dsgd_ingest dsgd_protocol)
 
-dsgd_add_module(ranking dsgd_engine dsgd_io)
+dsgd_add_module(ranking dsgd_ingest)
 
 dsgd_add_module(client dsgd_ingest dsgd_ranking)
 

@@ -49,7 +49,9 @@ class Job:
         except (JobFailedError, PublishFailedError):
             self._staged.remove_files()
             raise
-        if status["state"] in ("committed", "failed"):
+        # A publication reads its group_items after the commit.
+        is_publishing = "publication" in status and status["publication"]["state"] == "running"
+        if status["state"] in ("committed", "failed") and not is_publishing:
             self._staged.remove_files()
         return status
 
@@ -80,6 +82,7 @@ class Cluster:
         validation: Ratings | None = None,
         with_ratings: Ratings | None = None,
         user_groups: Ratings | None = None,
+        group_items: Ratings | None = None,
         request_id: str | None = None,
         **options: Unpack[JobOptions],
     ) -> Job:
@@ -98,6 +101,7 @@ class Cluster:
                 validation=staged.add_input(validation),
                 with_ratings=staged.add_input(with_ratings),
                 user_groups=staged.add_input(user_groups),
+                group_items=staged.add_input(group_items),
                 request_id=request_id,
                 **options,
             )
@@ -176,22 +180,34 @@ class Cluster:
         version: int | None = None,
         top_k: int | None = None,
         *,
+        group_items: Ratings | None = None,
+        exclude_file: Location | None = None,
         keep_versions: int | None = None,
         overwrite: bool = False,
         request_id: str | None = None,
     ) -> int:
         """Write a version from the workers to a shared directory or s3://; return its number."""
-        result = self._run(
-            "model",
-            "publish",
-            name,
-            str(location),
-            version=version,
-            top_k=top_k,
-            keep_versions=keep_versions,
-            overwrite=overwrite,
-            request_id=request_id,
-        )
+        staged = StagedInputs(self._staging_directory, request_id)
+        try:
+            result = self._run(
+                "model",
+                "publish",
+                name,
+                str(location),
+                version=version,
+                top_k=top_k,
+                group_items=staged.add_input(group_items),
+                exclude_file=exclude_file,
+                keep_versions=keep_versions,
+                overwrite=overwrite,
+                request_id=request_id,
+            )
+        except ClusterUnavailableError:
+            raise  # The publication may continue and need its input.
+        except Exception:
+            staged.remove_new_files()
+            raise
+        staged.remove_files()
         return int(result["version"])
 
     def import_model(

@@ -20,9 +20,10 @@ MAX_CHUNK_ID_COUNT = 2**21 - 1
 
 
 class TableOptions(ColumnOptions, total=False):
-    """How to read `exclude_rated`, the table of the users' groups, and the number of threads."""
+    """How to read `exclude_rated`, the groups of users and items, and the number of threads."""
 
     user_groups: Ratings
+    group_items: Ratings
     threads: int
 
 
@@ -79,9 +80,14 @@ class Model:
         *,
         exclude_rated: Ratings | None = None,
         user_groups: Ratings | None = None,
+        group_items: Ratings | None = None,
+        group: str | None = None,
         **options: Unpack[ColumnOptions],
     ) -> RankedItems:
-        """Return the best items for one `user`, without that user's items in `exclude_rated`."""
+        """Return the best items for one `user`, without that user's items in `exclude_rated`.
+
+        `group_items` limits them to the items of `group`, or of the user's group in `user_groups`.
+        """
         if not isinstance(user, str | bytes) and np.ndim(user) > 0:
             raise TypeError("recommend takes one id; for several, call recommend_for_users")
         with StagedInputs() as staged:
@@ -92,17 +98,26 @@ class Model:
                 user=format_id(user),
                 exclude_rated=staged.add_input(exclude_rated),
                 user_groups=staged.add_input(user_groups),
+                group_items=staged.add_input(group_items),
+                group=group,
                 **options,
             )
 
     def recommend_for_new_user(
-        self, values: Mapping[Id, float], top_k: int = 10, exclude: Iterable[Id] = ()
+        self,
+        values: Mapping[Id, float],
+        top_k: int = 10,
+        exclude: Iterable[Id] = (),
+        *,
+        group_items: Ratings | None = None,
+        group: str | None = None,
     ) -> RankedItems:
         """Fold in a user from the ratings or plays in `values`, by item, and rank other items."""
         # The exponent keeps a pair from spelling another id, such as "track?id=7".
         pairs = [f"{format_id(item)}={float(value):.17e}" for item, value in values.items()]
         with StagedInputs() as staged:
             options = staged.add_list("fold_in", pairs)
+            options |= {"group_items": staged.add_input(group_items), "group": group}
             return self._rank_items("recommend", top_k, exclude, **options)
 
     def find_similar_items(
@@ -223,7 +238,10 @@ class Model:
     ) -> dict[str, Any]:
         # An interrupted table on S3 is completed only with inputs of the same names.
         with tempfile.TemporaryDirectory() as directory, StagedInputs(directory, "table") as staged:
-            options = {**options, "user_groups": staged.add_input(options.get("user_groups"))}
+            inputs = {
+                name: staged.add_input(options.get(name)) for name in ("user_groups", "group_items")
+            }
+            options = {**options, **inputs}
             summary: dict[str, Any] = self._run_query(
                 "recommend" if side == "user" else "similar",
                 output=output,

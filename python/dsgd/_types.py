@@ -80,6 +80,7 @@ class JobOptions(TrainingOptions, total=False):
     keep_versions: int
     publish: Location
     publish_top_k: int
+    exclude_file: Location
     overwrite: bool
 
 
@@ -94,6 +95,8 @@ class TransferStatus(TypedDict):
     digest: str | None
     location: str
     top_k: int
+    group_items: NotRequired[list[str]]
+    exclude_file: NotRequired[str]
     keep_versions: NotRequired[int]
     overwrite: NotRequired[bool]
     is_superseded: NotRequired[bool]

@@ -19,6 +19,7 @@ struct SubmitArguments {
   InputOptions input;
   TrainingOptions options;
   Json request = Json::object();  // The fields of the job request that were given as options.
+  ItemRestrictions restrictions;
   std::string warm_start;
   bool should_wait = false;
   bool is_dry_run = false;
@@ -39,6 +40,7 @@ Json CreateJobRequest(SubmitArguments arguments) {
   request["input"] = arguments.input;
   request["options"] = arguments.options;
   if (request.contains("publish")) request["publish"] = MakeAbsoluteLocation(request["publish"]);
+  request.update(FormatRestrictions(arguments.restrictions));
   request.emplace("request_id", GenerateRequestId());
   if (!arguments.warm_start.empty()) {
     const auto reference = ModelReference::Parse(arguments.warm_start);
@@ -195,6 +197,7 @@ void AddSubmitCommand(CLI::App& app) {
       job, "--publish-top-k", "/publish_top_k",
       "Also publish this many recommendations per user, without the user's items in the input",
       request);
+  AddRestrictionOptions(job, arguments->restrictions);
   AddDryRunOptions(command, *arguments);
 }
 

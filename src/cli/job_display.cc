@@ -81,6 +81,10 @@ std::string QuoteShellWord(const std::string& word) {
 std::string FormatPublishArguments(const Json& publication) {
   std::string text = QuoteShellWord(FormatValue(publication.at("location")));
   if (const uint32_t top_k = publication.at("top_k")) text += fmt::format(" --top-k {}", top_k);
+  for (const Json& input : publication.value("group_items", Json::array()))
+    text += " --group-items " + QuoteShellWord(FormatValue(input));
+  if (publication.contains("exclude_file"))
+    text += " --exclude-file " + QuoteShellWord(FormatValue(publication["exclude_file"]));
   if (const uint64_t count = publication.value("keep_versions", uint64_t{0})) {
     text += fmt::format(" --keep-versions {}", count);
   }

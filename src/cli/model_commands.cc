@@ -28,6 +28,7 @@ struct ModelArguments {
   std::string request_id = GenerateRequestId();
   std::string location;
   std::optional<uint32_t> top_k;
+  ItemRestrictions restrictions;
   std::optional<uint32_t> keep_versions;
   bool overwrites = false;
   bool allows_unverified = false;
@@ -125,12 +126,13 @@ void ExportModel(const ModelArguments& arguments, ApiClient& client, const Outpu
 
 // Submits the transfer to the API's `path`, and returns its status once it has succeeded.
 Json RunTransfer(const std::string& path, const ModelArguments& arguments, ApiClient& client) {
-  const Json request = {{"location", MakeAbsoluteLocation(arguments.location)},
-                        {"top_k", arguments.top_k},
-                        {"keep_versions", arguments.keep_versions},
-                        {"overwrite", arguments.overwrites},
-                        {"allow_unverified", arguments.allows_unverified},
-                        {"request_id", arguments.request_id}};
+  Json request = {{"location", MakeAbsoluteLocation(arguments.location)},
+                  {"top_k", arguments.top_k},
+                  {"keep_versions", arguments.keep_versions},
+                  {"overwrite", arguments.overwrites},
+                  {"allow_unverified", arguments.allows_unverified},
+                  {"request_id", arguments.request_id}};
+  request.update(FormatRestrictions(arguments.restrictions));
   Json status =
       WaitForTransfer(client, client.Post(path, request), kWaitTimeoutFactor * client.GetTimeout());
   if (status.at("state") == "failed") {
@@ -198,6 +200,7 @@ void AddModelCommands(CLI::App& app) {
   publish.add_option("--version", arguments->version, "The version (default: the newest)");
   publish.add_option("--top-k", arguments->top_k,
                      "As --publish-top-k, for a version whose job had that option");
+  AddRestrictionOptions(publish, arguments->restrictions);
   publish.add_option("--keep-versions", arguments->keep_versions,
                      "Delete all but this many versions from a LOCATION with {version}");
   publish.add_flag("--overwrite", arguments->overwrites, kOverwritePublicationHelp);

@@ -1,8 +1,5 @@
-#include <absl/strings/str_split.h>
-
 #include <CLI/CLI.hpp>
 #include <filesystem>
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/json.h"
@@ -17,8 +14,9 @@
 #include "client/evaluate.h"
 #include "client/fold_in.h"
 #include "client/query_ids.h"
-#include "io/csv_tokenizer.h"
+#include "io/id_list.h"
 #include "io/model_layout.h"
+#include "ranking/eligibility_table.h"
 #include "ranking/id_index.h"
 #include "ranking/ranking_table.h"
 #include "ranking/recommend.h"
@@ -37,6 +35,8 @@ struct QueryArguments {
   std::optional<std::string> id;
   std::vector<std::string> item_values;
   InputOptions rated_input{.is_value_optional = true};
+  std::vector<std::string> group_items;
+  std::optional<std::string> group;
   EvaluationOptions evaluation;
 
   std::optional<std::string> table_output;
@@ -81,12 +81,15 @@ class Query {
     }
     result_["digest"] = model_->GetInfo().digest;
     ExcludeItems(ResolveQueryIds(*model_, Side::kItems, arguments.query.excluded_ids, pool_));
-    WarnOfTextIds(query_.excluded_ids);
+    if (model_->GetInfo().dataset.item_id_type != IdType::kString) {
+      if (const auto warning = DescribeTextIds(query_.excluded_ids)) AddWarning(*warning);
+    }
+    if (arguments.group) RestrictItems({*arguments.group}, 0);
   }
 
   void PrintRecommendations(const std::string& user_text) {
     const std::string user_id = ResolveQueryIds(*model_, Side::kUsers, {user_text}, pool_)[0];
-    if (!arguments_.rated_input.user_groups.empty()) result_["group"] = FindUserGroup(user_id);
+    if (!arguments_.rated_input.user_groups.empty()) ApplyUserGroup(user_id);
     if (!arguments_.rated_input.inputs.empty()) {
       std::vector<std::string> warnings;
       const auto rated_ids =
@@ -123,6 +126,7 @@ class Query {
     RankingTableOptions options{.side = side,
                                 .query = query_,
                                 .rated_input = arguments_.rated_input,
+                                .group_items = arguments_.group_items,
                                 .output = location,
                                 .overwrites = arguments_.overwrites};
     if (!arguments_.selects_all) {
@@ -164,30 +168,33 @@ class Query {
     result_["warnings"].push_back(message);
   }
 
-  // Returns null for a user without a group.
-  Json FindUserGroup(const std::string& user_id) {
+  // Reports the user's group, which is null without one, and applies its items.
+  void ApplyUserGroup(const std::string& user_id) {
     IdColumn users;
     users.Append(IdView::FromText(user_id));
     const IdIndex index(users);
     const GroupTable table = GroupTable::Read(arguments_.rated_input, 1,
                                               std::bind_front(&IdIndex::FindRows, &index), pool_);
-    return table.HasOnlyEmptyGroups() ? Json() : Json(table.names.at(table.groups[0]));
+    const GroupIndex group = table.groups[0];
+    result_["group"] = group < table.names.size() ? Json(table.names[group]) : Json();
+    if (arguments_.group_items.empty()) return;
+    for (const std::string& warning : RestrictItems(table.names, group).GetWarnings())
+      AddWarning(warning);
+  }
+
+  const EligibilityTable& RestrictItems(const std::vector<std::string>& names, GroupIndex group) {
+    eligibility_.emplace(EligibilitySpec{.group_items = arguments_.group_items,
+                                         .group_names = names,
+                                         .item_id_type = model_->GetInfo().dataset.item_id_type},
+                         pool_);
+    query_.is_eligible = [this, group](IdView item) {
+      return GroupFlags::IsSet(eligibility_->FindFlags(item), group);
+    };
+    return *eligibility_;
   }
 
   void ExcludeItems(const std::vector<std::string>& ids) {
     query_.excluded_ids.insert(query_.excluded_ids.end(), ids.begin(), ids.end());
-  }
-
-  // A list may hold items that the model lacks, but text among integer ids is a header or a further
-  // column.
-  void WarnOfTextIds(const std::vector<std::string>& ids) {
-    if (model_->GetInfo().dataset.item_id_type == IdType::kString) return;
-    const auto is_text = [](auto& id) { return IdView::FromText(id).kind == IdKind::kText; };
-    const auto first_text = std::ranges::find_if(ids, is_text);
-    if (first_text == ids.end()) return;
-    AddWarning(fmt::format(
-        "the model's item ids are integers, but {} of the {} excluded ids are not, such as {:?}",
-        std::ranges::count_if(ids, is_text), ids.size(), *first_text));
   }
 
   void PrintItems(const RankedItems& ranked) {
@@ -211,10 +218,14 @@ class Query {
   std::unique_ptr<ApiClient> client_;
   std::unique_ptr<FactorSource> model_;
   ItemQuery query_{.top_k = arguments_.query.top_k};  // With resolved ids.
+  std::optional<EligibilityTable> eligibility_;
   Json result_;
 };
 
 void RunRecommend(const QueryArguments& arguments, const Output& output) {
+  if (!arguments.group_items.empty() && arguments.rated_input.user_groups.empty() &&
+      !arguments.group)
+    throw Error(ErrorCode::kInvalidArgument, "--group-items needs --user-groups or --group");
   if (arguments.table_output) {
     Query(arguments, output).WriteTable(Side::kUsers, *arguments.table_output);
   } else if (arguments.id) {
@@ -242,34 +253,15 @@ void RunEvaluate(const QueryArguments& arguments, const Output& output) {
 
 const CLI::Range kPositiveCount(uint64_t{1}, uint64_t{INT64_MAX}, "POSITIVE");
 
-// Returns the non-empty lines of a file, or the JSON array of strings in one named *.ids.json.
-std::vector<std::string> ReadListFile(const std::string& flag, const std::string& path) {
-  std::ifstream file(path);
-  std::string text;
-  for (std::string line; std::getline(file, line);) text += line + '\n';
-  if (!file.eof()) throw CLI::ValidationError(flag, "cannot read " + path);
-  if (text.find('\0') != std::string::npos) {
-    throw CLI::ValidationError(flag, path + " has NUL bytes, as UTF-16 does; save it as UTF-8");
-  }
-  if (path.ends_with(".ids.json")) {
-    try {
-      return ParseJsonText(text).get<std::vector<std::string>>();
-    } catch (const Json::exception&) {
-      throw CLI::ValidationError(flag, path + " is not a JSON array of strings");
-    }
-  }
-  // On later lines, ResolveQueryIds removes a byte order mark unless it is part of an id.
-  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
-  return absl::StrSplit(text, absl::ByAnyChar("\r\n"), [](std::string_view line) {
-    return !line.empty() && line != kByteOrderMark;
-  });
-}
-
 // Adds an option that names a file, and appends the file's entries to `entries`.
 CLI::Option* AddListFileOption(CLI::App& command, const std::string& flag,
                                const std::string& description, std::vector<std::string>& entries) {
   const auto read_entries = [flag, &entries](const std::string& path) {
-    std::ranges::move(ReadListFile(flag, path), std::back_inserter(entries));
+    try {
+      std::ranges::move(ReadIdList(path), std::back_inserter(entries));
+    } catch (const Error& error) {
+      throw CLI::ValidationError(flag, error.what());
+    }
   };
   // Options are processed in the order of their definition, so this follows the option that
   // assigns `entries`.
@@ -324,6 +316,12 @@ void AddRecommendOptions(CLI::App& command, QueryArguments& arguments) {
   AddColumnOptions(command, arguments.rated_input);
   CLI::Option* groups = AddUserGroupsOption(command, arguments.rated_input);
   for (CLI::Option* option : {fold_in, fold_in_file}) option->excludes(groups);
+  command
+      .add_option("--group", arguments.group,
+                  "The group of the one user, which --group-items must have")
+      ->needs(AddGroupItemsOption(command, arguments.group_items))
+      ->excludes(groups)
+      ->excludes("--output");
 }
 
 void AddEvaluateOptions(CLI::App& command, EvaluationOptions& options) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
+#include "coordinator/records/item_restrictions.h"
 #include "io/input_options.h"
 #include "model/options.h"
 
@@ -13,6 +14,12 @@ void AddColumnOptions(CLI::App& command, InputOptions& input);
 // Adds the options that weigh and filter the training pairs, and those of --with-ratings.
 void AddSignalOptions(CLI::App& command, InputOptions& input);
 CLI::Option* AddUserGroupsOption(CLI::App& command, InputOptions& input);
+CLI::Option* AddGroupItemsOption(CLI::App& command, std::vector<std::string>& inputs);
+
+// Adds --group-items and --exclude-file for a publication.
+void AddRestrictionOptions(CLI::App& command, ItemRestrictions& restrictions);
+// Returns the fields of a request, with absolute paths.
+Json FormatRestrictions(ItemRestrictions restrictions);
 void AddTrainingOptions(CLI::App& command, InputOptions& input, TrainingOptions& options);
 // Sets `thread_count` to the number of available CPUs as the default.
 void AddThreadsOption(CLI::App& command, size_t& thread_count);

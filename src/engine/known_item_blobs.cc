@@ -41,7 +41,8 @@ std::vector<Buffer> DecodeSections(const Buffer& blob) {
 Buffer EncodeStripePairs(const StripeData& stripe) {
   return EncodeSections({stripe.training.offsets, stripe.training.entries,
                          stripe.training.value_coding, stripe.untrained.offsets,
-                         stripe.untrained.entries, stripe.untrained.value_coding});
+                         stripe.untrained.entries, stripe.untrained.value_coding,
+                         stripe.user_groups});
 }
 
 }  // namespace
@@ -60,7 +61,8 @@ RouteItems RouteItems::Decode(const Buffer& blob, uint32_t grid_size) {
 StripePairs StripePairs::Decode(const Buffer& blob, uint32_t grid_size) {
   const std::vector<Buffer> sections = DecodeSections(blob);
   StripePairs pairs{{sections[0], sections[1], sections[2]},
-                    {sections[3], sections[4], sections[5]}};
+                    {sections[3], sections[4], sections[5]},
+                    sections[6]};
   pairs.training.ValidateLayout(grid_size);
   pairs.validation.ValidateLayout(grid_size);
   return pairs;

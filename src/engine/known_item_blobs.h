@@ -35,6 +35,7 @@ struct StripePairs {
 
   BlockTable training;
   BlockTable validation;  // StripeData::untrained. From release 0.4.0 it may repeat training pairs.
+  Buffer user_groups;     // As in StripeData. Empty before release 0.6.0.
 };
 
 uint32_t CountKnownItemBlobs(const SegmentData& data);

@@ -76,6 +76,7 @@ struct ArrowLibrary {
   decltype(&plugin::OpenModelDirectory) open_model_directory;
   decltype(&plugin::OpenModelOutput) open_model_output;
   decltype(&plugin::OpenSharedOutput) open_shared_output;
+  std::string (*read_whole_file)(const std::string& location, const AllowedRoots& roots);
   ReleaseHandle (*count_steps)(std::atomic<uint64_t>&);  // See InputSource::CountSteps.
   void (*finalize_s3)();                                 // See S3ShutdownGuard.
 };

@@ -12,6 +12,7 @@ const ArrowLibrary kDsgdArrowPlugin = {.version = DSGD_VERSION,
                                        .open_model_directory = plugin::OpenModelDirectory,
                                        .open_model_output = plugin::OpenModelOutput,
                                        .open_shared_output = plugin::OpenSharedOutput,
+                                       .read_whole_file = ReadWholeFile,
                                        .count_steps = SetArrowCallCounter,
                                        .finalize_s3 = FinalizeS3};
 

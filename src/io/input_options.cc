@@ -166,15 +166,19 @@ InputOptions GetUserGroupOptions(const InputOptions& options) {
           .is_value_optional = true};
 }
 
-void RunWithGroupErrors(const std::function<void()>& function) {
+void RunWithTableErrors(std::string_view subject, const std::function<void()>& function) {
   try {
     function();
   } catch (const Error& error) {
     const std::string_view message = error.what();
-    if (error.GetCode() != ErrorCode::kInvalidInput || message.starts_with("--user-groups")) throw;
-    throw Error(error.GetCode(), "--user-groups, a table with the columns user_id and group: {}",
-                message.substr(0, message.find(". Set --")));
+    const std::string_view option = subject.substr(0, subject.find(','));
+    if (error.GetCode() != ErrorCode::kInvalidInput || message.starts_with(option)) throw;
+    throw Error(error.GetCode(), "{}: {}", subject, message.substr(0, message.find(". Set --")));
   }
+}
+
+void RunWithGroupErrors(const std::function<void()>& function) {
+  RunWithTableErrors("--user-groups, a table with the columns user_id and group", function);
 }
 
 std::string RenameToRatingsOptions(const std::string& message) {

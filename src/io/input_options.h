@@ -83,8 +83,10 @@ InputOptions GetRatingsOptions(const InputOptions& options);
 
 // The same for options.user_groups. Its items are the names of the groups.
 InputOptions GetUserGroupOptions(const InputOptions& options);
-// Calls `function`, and replaces the advice in its errors, whose options do not apply to that
-// table.
+// Calls `function`, and replaces the advice in its errors, whose options do not apply to the table
+// that `subject` describes. That starts with the table's option and a comma.
+void RunWithTableErrors(std::string_view subject, const std::function<void()>& function);
+// The same for options.user_groups.
 void RunWithGroupErrors(const std::function<void()>& function);
 
 // Returns `message` with its column options renamed to those of InputOptions::ratings.

@@ -35,10 +35,15 @@ inline constexpr const char* kRankingMarkerName = "_SUCCESS";
 // The ranking table inside a published model directory.
 inline constexpr const char* kRecommendationsName = "recommendations.parquet";
 
+// Distinguishes the tables of one model. `eligibility_id` is as in Publication.
+inline std::string FormatRankingLabel(size_t top_k, std::string_view eligibility_id = "") {
+  return fmt::format("top{}{}{}", top_k, eligibility_id.empty() ? "" : "of", eligibility_id);
+}
+
 // The name differs from those of other programs' parts, since a writer removes stale ones.
 inline std::string GetRankingPartName(uint32_t stripe, std::string_view model_digest,
-                                      size_t top_k) {
-  return fmt::format("ranking-{:05}-{:.16}-top{}.parquet", stripe, model_digest, top_k);
+                                      std::string_view label) {
+  return fmt::format("ranking-{:05}-{:.16}-{}.parquet", stripe, model_digest, label);
 }
 
 }  // namespace dsgd

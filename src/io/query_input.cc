@@ -5,10 +5,10 @@
 
 namespace dsgd {
 
-QueryInput::QueryInput(InputOptions options, Objective objective)
+QueryInput::QueryInput(InputOptions options, Objective objective, const AllowedRoots& roots)
     : max_skipped_rows_(options.max_skipped_rows) {
   options.user_groups.clear();
-  source_ = OpenInputSource(options, objective, {});
+  source_ = OpenInputSource(options, objective, roots);
 }
 
 InputListing QueryInput::ListSplits() const {

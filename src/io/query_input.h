@@ -14,7 +14,7 @@ namespace dsgd {
 class QueryInput : public InputSource {
  public:
   // It ignores options.user_groups.
-  QueryInput(InputOptions options, Objective objective);
+  QueryInput(InputOptions options, Objective objective, const AllowedRoots& roots = {});
 
   InputListing ListSplits() const override;
   SplitSummary ReadSplit(const InputSplit& split,

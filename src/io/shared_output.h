@@ -31,6 +31,7 @@ struct Publication {
   // has just named, and writing latest.json on an S3 server without conditional copies.
   bool overwrites = false;
   std::string catalog_id;
+  std::string eligibility_id;  // Identifies the items that may be recommended; empty for all.
   std::function<void()> report_progress = [] {
   };  // Commit calls it for each version that it deletes.
 };

@@ -18,6 +18,9 @@ using GroupIndex = uint16_t;
 inline constexpr size_t kMaxGroupCount = 256;
 inline constexpr size_t kMaxGroupNameBytes = 64;
 
+inline constexpr const char* kNoUserGroupsError =
+    "--group-items needs the users' groups, but the version's job had no --user-groups";
+
 struct GroupCounts {
   std::string name;
   uint64_t user_count = 0;

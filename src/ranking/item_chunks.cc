@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "engine/known_item_blobs.h"
+#include "ranking/eligibility_table.h"
 #include "ranking/mean_user.h"
 #include "ranking/row_group_ranker.h"
 #include "ranking/shard_scan.h"
@@ -26,6 +27,7 @@ struct ChunkItem {
   ItemBounds bounds;
   uint32_t column_index;
   uint32_t row;
+  uint32_t segment_row;  // Counted over all columns.
 };
 
 // The first segment's view of the whole model.
@@ -61,6 +63,17 @@ void CheckDistinctHashes(const std::vector<Shard>& columns, uint64_t seed) {
   }
 }
 
+GroupFlags FindItemFlags(const SegmentBlobs& segment, const std::vector<Shard>& columns) {
+  if (segment.eligibility.empty()) return {};
+  IdColumn ids;
+  for (const Shard& column : columns) {
+    for (size_t row = 0; row < column.items.ids.size(); ++row) ids.Append(column.items.ids[row]);
+  }
+  return FindEncodedFlags(
+      segment.eligibility.size(),
+      [&](size_t index) { return segment.FetchBlob(segment.eligibility[index]); }, ids);
+}
+
 std::vector<ChunkItem> SortItemsByNorm(const std::vector<Shard>& columns) {
   std::vector<ChunkItem> items;
   for (uint32_t index = 0; index < columns.size(); ++index) {
@@ -68,7 +81,8 @@ std::vector<ChunkItem> SortItemsByNorm(const std::vector<Shard>& columns) {
     ScanShardRows(column, Side::kItems, 0, column.items.ids.size(), [&](const FactorBatch& batch) {
       for (size_t row = 0; row < batch.size(); ++row) {
         items.push_back({ItemBounds::Compute(batch.GetFeatures(row), batch.biases[row]), index,
-                         static_cast<uint32_t>(batch.first_id + row)});
+                         static_cast<uint32_t>(batch.first_id + row),
+                         static_cast<uint32_t>(items.size())});
       }
     });
   }
@@ -78,20 +92,28 @@ std::vector<ChunkItem> SortItemsByNorm(const std::vector<Shard>& columns) {
 }
 
 // Sets the fields of `chunk` that describe the returned blob.
-Buffer EncodeChunk(const std::vector<Shard>& columns, std::span<const ChunkItem> items,
-                   proto::ranking::ItemChunk& chunk) {
+Buffer EncodeChunk(const std::vector<Shard>& columns, const GroupFlags& flags,
+                   std::span<const ChunkItem> items, proto::ranking::ItemChunk& chunk) {
   Shard shard{.header = columns.front().header};
   const size_t row_bytes = shard.header.row_bytes;
   shard.items.rows = Buffer::Allocate(items.size() * row_bytes);
   std::byte* output = shard.items.rows.mutable_data();
   ItemBounds bounds;
+  GroupFlags chunk_flags;
   for (const ChunkItem& item : items) {
+    chunk_flags.AppendRows(flags.GetRow(item.segment_row));
     const ShardTable& table = columns[item.column_index].items;
     shard.items.ids.Append(table.ids[item.row]);
     output = std::copy_n(table.rows.data() + item.row * row_bytes, row_bytes, output);
     bounds.Include(item.bounds);
   }
   Buffer blob = shard.Encode();
+  if (flags.row_bytes > 0) {
+    std::vector<uint8_t>& bytes = chunk_flags.bytes;
+    bytes.insert(bytes.begin(), blob.AsSpan<uint8_t>().begin(), blob.AsSpan<uint8_t>().end());
+    blob = Buffer::CopyFrom(bytes.data(), bytes.size());
+  }
+  chunk.set_flag_row_bytes(static_cast<uint32_t>(flags.row_bytes));
   chunk.set_digest(Digest::Compute(blob.AsText()).ToHex());
   chunk.set_item_count(static_cast<uint32_t>(items.size()));
   chunk.set_byte_count(blob.size());
@@ -112,10 +134,17 @@ ItemChunks SplitItems(const SegmentBlobs& segment, Executor& executor) {
         .items = {std::move(shard.items.ids), Buffer::CopyFrom(shard.items.rows.AsText())}};
   });
   CheckDistinctHashes(columns, segment.metadata.at("options").at("seed"));
-  const std::vector<ChunkItem> items = SortItemsByNorm(columns);
+  const GroupFlags flags = FindItemFlags(segment, columns);
+  std::vector<ChunkItem> items = SortItemsByNorm(columns);
   ItemChunks result;
+  result.catalog.add_excluded_item_counts(std::erase_if(items, [&](const ChunkItem& item) {
+    return flags.row_bytes > 0 && std::ranges::max(flags.GetRow(item.segment_row)) == 0;
+  }));
   IdLengthCounts id_lengths;
-  for (const Shard& column : columns) CountIdLengths(column.items.ids, id_lengths);
+  for (const ChunkItem& item : items) {
+    const size_t length = columns[item.column_index].items.ids[item.row].text.size();
+    if (length > 0) ++id_lengths[length];
+  }
   for (const auto& [length, count] : id_lengths) {
     proto::ranking::IdLengthCount& entry = *result.catalog.add_id_lengths();
     entry.set_length(length);
@@ -135,7 +164,8 @@ ItemChunks SplitItems(const SegmentBlobs& segment, Executor& executor) {
     chunk.set_first_column(segment.first_stripe);
     chunk.set_column_count(segment.GetStripeCount());
     chunk.set_tier(static_cast<uint32_t>(result.blobs.size()));
-    result.blobs.push_back(EncodeChunk(columns, std::span(items).subspan(first, count), chunk));
+    result.blobs.push_back(
+        EncodeChunk(columns, flags, std::span(items).subspan(first, count), chunk));
     first += count;
   }
   if (segment.first_stripe == 0) {

@@ -32,11 +32,12 @@ ItemStream::ItemStream(const SegmentBlobs& segment, const proto::ranking::ItemCa
                                       model_.dataset.grid_size)),
       route_rows_(route_items_.hashes.AsSpan<uint64_t>().size(), kNoRow) {
   std::vector<const ItemChunk*> chunks;
-  uint64_t item_count = 0;
   for (const ItemChunk& chunk : catalog.chunks()) {
     chunks.push_back(&chunk);
-    item_count += chunk.item_count();
+    item_count_ += chunk.item_count();
   }
+  uint64_t item_count = item_count_;
+  for (const uint64_t count : catalog.excluded_item_counts()) item_count += count;
   if (item_count == 0 || item_count != model_.dataset.item_count) {
     throw Error(ErrorCode::kCorruption, "the item chunks have {} rows, but item_count is {}",
                 item_count, model_.dataset.item_count);
@@ -98,8 +99,13 @@ void ItemStream::VisitGroup(const Group& group, std::vector<Buffer> blobs,
   std::vector<Shard> shards;
   std::vector<size_t> first_rows;
   IdColumn ids;
-  for (Buffer& blob : blobs) {
-    const Shard& shard = shards.emplace_back(Shard::Decode(std::exchange(blob, {})));
+  GroupFlags flags{.row_bytes = group.chunks.front()->flag_row_bytes()};
+  for (size_t index = 0; index < blobs.size(); ++index) {
+    const Buffer blob = std::exchange(blobs[index], {});
+    const size_t flag_bytes = group.chunks[index]->item_count() * flags.row_bytes;
+    const Shard& shard =
+        shards.emplace_back(Shard::Decode(blob.Slice(0, blob.size() - flag_bytes)));
+    flags.AppendRows(blob.AsSpan<uint8_t>().last(flag_bytes));
     first_rows.push_back(ids.size());
     for (size_t row = 0; row < shard.items.ids.size(); ++row) ids.Append(shard.items.ids[row]);
   }
@@ -115,9 +121,9 @@ void ItemStream::VisitGroup(const Group& group, std::vector<Buffer> blobs,
                       std::span(biases).subspan(first, count));
     SetRouteRows(*group.chunks[index], shard.items.ids, first);
   });
-  visit(ItemIndex(Similarity::kPrediction, {rank, features.AsSpan<float>(), biases},
-                  {model_.dataset.item_id_type, &ids}, &executor_),
-        route_rows_);
+  const ItemIndex items(Similarity::kPrediction, {rank, features.AsSpan<float>(), biases},
+                        {model_.dataset.item_id_type, &ids}, &executor_);
+  visit(items, GroupMasks(items, flags, executor_), route_rows_);
   for (const ItemChunk* chunk : group.chunks) std::ranges::fill(GetRouteRows(*chunk), kNoRow);
 }
 

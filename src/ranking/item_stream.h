@@ -9,6 +9,7 @@
 #include "base/executor.h"
 #include "engine/known_item_blobs.h"
 #include "io/factor_source.h"
+#include "ranking/group_flags.h"
 #include "ranking/item_chunks.pb.h"
 #include "ranking/segment_blobs.h"
 #include "scoring/item_index.h"
@@ -20,8 +21,8 @@ class ItemStream {
   static constexpr uint32_t kNoRow = UINT32_MAX;
 
   // `route_rows` has, for each index in RouteItems::hashes, that item's row in `items` or kNoRow.
-  using GroupVisitor =
-      std::function<void(const ItemIndex& items, std::span<const uint32_t> route_rows)>;
+  using GroupVisitor = std::function<void(const ItemIndex& items, const GroupMasks& masks,
+                                          std::span<const uint32_t> route_rows)>;
 
   // A group has one chunk, or as many as take `max_group_bytes` of memory. The references outlive
   // the stream.
@@ -29,6 +30,7 @@ class ItemStream {
              uint64_t max_group_bytes, Executor& executor);
 
   uint64_t EstimateMemoryBytes() const;
+  uint64_t GetItemCount() const { return item_count_; }  // Without the excluded ones.
   uint64_t GetFetchedItemCount() const { return fetched_item_count_; }
   std::span<const uint64_t> GetRouteOffsets() const {
     return route_items_.offsets.AsSpan<uint64_t>();
@@ -57,6 +59,7 @@ class ItemStream {
   const RouteItems route_items_;
   std::vector<uint32_t> route_rows_;  // All are kNoRow between groups.
   std::vector<Group> groups_;
+  uint64_t item_count_ = 0;
   uint64_t fetched_item_count_ = 0;
 };
 

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "io/query_input.h"
+#include "ranking/eligibility_table.h"
 #include "ranking/factor_table.h"
 #include "ranking/mean_user.h"
 #include "ranking/rated_items.h"
@@ -39,6 +40,7 @@ class TableWriter {
   RankingTableSummary Write(const QueryInput* rated_source, ModelOutput& output) {
     RankingTableSummary summary;
     if (!options_.rated_input.user_groups.empty()) ReadGroups(summary);
+    masks_.emplace(item_index_, ReadItemFlags(summary), executor_);
     if (rated_source != nullptr) {
       ReadRatedItems(*rated_source);
       CheckRatedItems(summary);
@@ -47,7 +49,8 @@ class TableWriter {
     const RankingTableSchema schema = spec_.GetSchema();
     RunParallelFor(executor_, model_.GetPartCount(), [&](size_t index) {
       const auto part = static_cast<uint32_t>(index);
-      output.WriteRankingPart(part, schema, [&](const auto& consume) { RankPart(part, consume); });
+      output.WriteRankingPart(
+          part, schema, [&](const auto& consume) { RankPart(part, summary.groups, consume); });
     });
     summary.row_count = row_count_;
     if (summary.row_count < selected_ids_.size()) {
@@ -91,8 +94,21 @@ class TableWriter {
     return part_users;
   }
 
-  void ReadGroups(RankingTableSummary& summary) const {
-    const IdColumn users = ConcatenateIds(ListPartUsers());
+  GroupFlags ReadItemFlags(RankingTableSummary& summary) const {
+    if (options_.group_items.empty()) return {};
+    const EligibilityTable table({.group_items = options_.group_items,
+                                  .group_names = summary.groups.names,
+                                  .item_id_type = spec_.model.dataset.item_id_type},
+                                 executor_);
+    summary.warnings = table.GetWarnings();
+    return table.FindFlags(items_.GetIds());
+  }
+
+  void ReadGroups(RankingTableSummary& summary) {
+    std::vector<IdColumn> part_users = ListPartUsers();
+    for (const IdColumn& part : part_users)
+      first_users_.push_back(first_users_.back() + part.size());
+    const IdColumn users = ConcatenateIds(std::move(part_users));
     const IdIndex index(users);
     summary.groups = GroupTable::Read(options_.rated_input, users.size(),
                                       std::bind_front(&IdIndex::FindRows, &index), executor_);
@@ -126,14 +142,16 @@ class TableWriter {
     }
   }
 
-  void RankPart(uint32_t part, const RankingConsumer& consume) {
+  void RankPart(uint32_t part, const GroupTable& table, const RankingConsumer& consume) {
     const UserItems rated_items = rated_items_ ? rated_items_->ReadPart(part) : UserItems();
     const size_t row_group_size = spec_.GetRowGroupSize();
     size_t first_row = 0;
     std::optional<RowGroupRanker> ranker;
     VisitSelectedRows(part, [&](const FactorBatch& batch, size_t row) {
       if (!ranker) ranker.emplace(spec_, first_row, row_group_size);
-      ranker->AddRow(batch.GetId(row), batch.GetFeatures(row), batch.biases[row]);
+      const size_t index = first_row + ranker->GetIds().size();
+      ranker->AddRow(batch.GetId(row), batch.GetFeatures(row), batch.biases[row],
+                     table.groups.empty() ? 0 : table.groups.at(first_users_[part] + index));
       if (ranker->GetIds().size() < row_group_size) return;
       consume(RankRowGroup(*ranker, first_row, rated_items));
       first_row += row_group_size;
@@ -156,7 +174,7 @@ class TableWriter {
         excluded_rows.push_back(own_rows[row - first_row]);
       }
     };
-    ranker.SearchItems(item_index_, list_excluded, executor_);
+    ranker.SearchItems(item_index_, *masks_, list_excluded, executor_);
     row_count_ += ranker.GetIds().size();
     return ranker.TakeBatch();
   }
@@ -168,6 +186,8 @@ class TableWriter {
   const FactorTable items_;
   const RankingSpec spec_;
   const ItemIndex item_index_;
+  std::optional<GroupMasks> masks_;
+  std::vector<size_t> first_users_ = {0};  // By part, if the users have groups.
   std::mutex mean_user_mutex_;
   std::optional<FactorRow> mean_user_;  // Computed for the first user with a zero vector.
   std::optional<RatedItems> rated_items_;
@@ -181,14 +201,17 @@ RankingTableSummary WriteRankingTable(const FactorSource& model, const RankingTa
   // The Python package names a temporary input after its content, in a new directory for each call.
   const std::regex temporary_path(".*/(dsgd-[0-9a-f]{32}[^/]*)");
   InputOptions rated_input = options.rated_input;
-  rated_input.user_groups.clear();
-  for (std::string& input : rated_input.inputs)
-    input = std::regex_replace(input, temporary_path, "$1");
-  const std::string query = fmt::format(
+  if (options.group_items.empty()) rated_input.user_groups.clear();
+  std::vector<std::string> group_items = options.group_items;
+  for (auto* inputs : {&rated_input.inputs, &rated_input.user_groups, &group_items}) {
+    for (std::string& input : *inputs) input = std::regex_replace(input, temporary_path, "$1");
+  }
+  std::string query = fmt::format(
       "{} {} {} {} {}", model.GetInfo().digest, GetSideName(options.side),
       options.selected_ids.value_or(std::vector<std::string>()), options.query.excluded_ids,
       Json{model.GetInfo().global_bias, rated_input}.dump(-1, ' ', false,
                                                           Json::error_handler_t::replace));
+  if (!group_items.empty()) query += fmt::format("{}", group_items);
   const auto output = ModelOutput::Open(options.output, {.kind = OutputKind::kRankingTable,
                                                          .top_k = options.query.top_k,
                                                          .query = query,

@@ -21,8 +21,9 @@ struct RankingTableOptions {
   ItemQuery query;
   // If it has inputs, each user's items there are left out. Its user_groups apply either way.
   InputOptions rated_input;
-  std::string output;       // A directory or an s3:// prefix.
-  bool overwrites = false;  // As in ExportIdentity.
+  std::vector<std::string> group_items;  // As in EligibilitySpec. It needs those user_groups.
+  std::string output;                    // A directory or an s3:// prefix.
+  bool overwrites = false;               // As in ExportIdentity.
 };
 
 struct RankingTableSummary {

@@ -27,7 +27,8 @@ std::vector<ScoredItem> RankItems(const FactorSource& model, const ItemQuery& qu
     }
     const std::lock_guard lock(mutex);
     for (size_t row = 0; row < batch.size(); ++row) {
-      if (scores[row] >= best.GetThreshold() && !excluded_ids.contains(batch.GetId(row))) {
+      if (scores[row] >= best.GetThreshold() && !excluded_ids.contains(batch.GetId(row)) &&
+          (!query.is_eligible || query.is_eligible(batch.GetId(row)))) {
         best.Add({scores[row], batch.GetId(row)});
       }
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,7 @@ namespace dsgd {
 struct ItemQuery {
   size_t top_k = 10;
   std::vector<std::string> excluded_ids;
+  std::function<bool(IdView)> is_eligible;  // A further condition on a single ranking, or empty.
 };
 
 struct RankedItems {

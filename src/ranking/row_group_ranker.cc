@@ -58,7 +58,8 @@ RowGroupRanker::RowGroupRanker(const RankingSpec& spec, size_t first_row, size_t
   features_.reserve(expected_row_count * spec.model.rank);
 }
 
-void RowGroupRanker::AddRow(IdView id, std::span<const float> features, float bias) {
+void RowGroupRanker::AddRow(IdView id, std::span<const float> features, float bias,
+                            GroupIndex group) {
   const bool is_fallback = spec_.side == Side::kUsers && IsZeroRow(features, bias);
   if (is_fallback) {
     const FactorRow& mean_user = spec_.get_mean_user();
@@ -69,24 +70,29 @@ void RowGroupRanker::AddRow(IdView id, std::span<const float> features, float bi
   batch_.fallbacks.push_back(is_fallback);
   features_.insert(features_.end(), features.begin(), features.end());
   biases_.push_back(bias);
+  groups_.push_back(group);
 }
 
-void RowGroupRanker::SearchItems(const ItemIndex& items, const ExclusionLister& list_excluded,
-                                 Executor& executor) {
+void RowGroupRanker::SearchItems(const ItemIndex& items, const GroupMasks& masks,
+                                 const ExclusionLister& list_excluded, Executor& executor) {
   const size_t rank = spec_.model.rank;
   searches_.resize(CountGroups(biases_.size(), kTaskRowCount));
   RunParallelFor(executor, searches_.size(), [&](size_t task) {
     const size_t first = task * kTaskRowCount;
     std::optional<ShardedSearch>& search = searches_[task];
+    const size_t count = std::min(kTaskRowCount, biases_.size() - first);
     if (!search) {
-      const size_t count = std::min(kTaskRowCount, biases_.size() - first);
       const FactorRows rows{rank, std::span(features_).subspan(first * rank, count * rank),
                             std::span(biases_).subspan(first, count)};
       search.emplace(QueryBatch(spec_.GetSimilarity(), rows, spec_.model.global_bias), spec_.top_k);
     }
-    search->SearchShard(items, [&](size_t query, std::vector<uint32_t>& excluded_rows) {
+    std::vector<TileMasks> tile_masks;
+    for (const GroupIndex group : std::span(groups_).subspan(first, count))
+      tile_masks.push_back(masks.GetTileMasks(group));
+    const auto list_excluded_rows = [&](size_t query, std::vector<uint32_t>& excluded_rows) {
       list_excluded(first_row_ + first + query, excluded_rows);
-    });
+    };
+    search->SearchShard(items, list_excluded_rows, tile_masks);
   });
 }
 
@@ -98,6 +104,7 @@ bool RowGroupRanker::CanImprove(ItemBounds bounds) const {
 }
 
 RankingBatch RowGroupRanker::TakeBatch() {
+  if (searches_.empty()) batch_.offsets.resize(batch_.ids.size() + 1);  // All items are excluded.
   for (std::optional<ShardedSearch>& search : std::exchange(searches_, {})) {
     if (!search) continue;
     for (const std::vector<ScoredItem>& ranking : std::move(*search).TakeRankings()) {

@@ -12,6 +12,7 @@
 #include "base/executor.h"
 #include "io/factor_source.h"
 #include "io/model_output.h"
+#include "ranking/group_flags.h"
 #include "scoring/sharded_search.h"
 
 namespace dsgd {
@@ -49,11 +50,11 @@ class RowGroupRanker {
   const IdColumn& GetIds() const { return batch_.ids; }
 
   // A user with a zero vector gets the mean user's ranking. All rows precede the first search.
-  void AddRow(IdView id, std::span<const float> features, float bias);
+  void AddRow(IdView id, std::span<const float> features, float bias, GroupIndex group);
 
   // `list_excluded` receives the index of a row in the table's part.
-  void SearchItems(const ItemIndex& items, const ExclusionLister& list_excluded,
-                   Executor& executor);
+  void SearchItems(const ItemIndex& items, const GroupMasks& masks,
+                   const ExclusionLister& list_excluded, Executor& executor);
   // Whether an item within `bounds` could enter a ranking. Only for users.
   bool CanImprove(ItemBounds bounds) const;
 
@@ -66,6 +67,7 @@ class RowGroupRanker {
   RankingBatch batch_;
   std::vector<float> features_;
   std::vector<float> biases_;
+  std::vector<GroupIndex> groups_;
   std::vector<std::optional<ShardedSearch>> searches_;  // One for each task.
 };
 

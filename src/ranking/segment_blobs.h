@@ -24,6 +24,7 @@ struct SegmentBlobs {
   std::vector<Digest> shards;       // From first_stripe on. The first segment has all the model's.
   std::vector<Digest> known_items;  // See engine/known_item_blobs.h.
   bool excludes_validation_pairs = false;
+  std::vector<Digest> eligibility;  // From EligibilityTable::Encode; empty if all items are.
   BlobFetcher start_fetch;
 };
 

@@ -20,7 +20,8 @@ constexpr uint64_t kItemGroupBudgetDivisor = 6;
 
 struct StripeUsers {
   Shard shard;
-  UserItems known_items;  // Indices in RouteItems::hashes.
+  UserItems known_items;           // Indices in RouteItems::hashes.
+  std::vector<GroupIndex> groups;  // By user.
 };
 
 struct UserRowGroup {
@@ -45,7 +46,7 @@ class SegmentRanker {
                std::min(kMaxItemGroupBytes, options.memory_budget_bytes / kItemGroupBudgetDivisor),
                executor) {
     DSGD_CHECK(mean_user_.features.size() == spec_.model.rank);
-    spec_.top_k = std::clamp<size_t>(spec_.model.dataset.item_count, 1, options.top_k);
+    spec_.top_k = std::clamp<size_t>(items_.GetItemCount(), 1, options.top_k);
     IdLengthCounts id_lengths;
     for (const auto& entry : catalog.id_lengths()) id_lengths[entry.length()] += entry.count();
     spec_.max_ranking_text_bytes = ComputeMaxRankingTextBytes(id_lengths, spec_.top_k);
@@ -101,6 +102,12 @@ class SegmentRanker {
         StripePairs::Decode(segment_.FetchBlob(segment_.known_items[index + 1]), grid_size);
     if (!segment_.excludes_validation_pairs) pairs.validation = {};
     const size_t user_count = stripe.shard.users.ids.size();
+    if (options_.uses_groups) {
+      const auto groups = pairs.user_groups.AsSpan<GroupIndex>();
+      if (groups.size() != user_count) throw Error(ErrorCode::kConflict, "{}", kNoUserGroupsError);
+      stripe.groups.assign(groups.begin(), groups.end());
+    }
+    stripe.groups.resize(user_count);
     const std::span<const uint64_t> offsets = items_.GetRouteOffsets();
     stripe.known_items = UserItems::Create(user_count, [&](const auto& visit) {
       for (uint32_t column = 0; column < grid_size; ++column) {
@@ -164,9 +171,10 @@ class SegmentRanker {
         return row_group.ranker->CanImprove(bounds);
       });
     };
-    items_.VisitGroups(is_needed, [&](const ItemIndex& items, std::span<const uint32_t> rows) {
+    items_.VisitGroups(is_needed, [&](const ItemIndex& items, const GroupMasks& masks,
+                                      std::span<const uint32_t> rows) {
       RunParallelFor(executor_, count,
-                     [&](size_t index) { SearchItems(row_groups[index], items, rows); });
+                     [&](size_t index) { SearchItems(row_groups[index], items, masks, rows); });
     });
     ++pass_count_;
     return count;
@@ -177,14 +185,15 @@ class SegmentRanker {
     row_group.ranker = std::make_unique<RowGroupRanker>(spec_, first, row_group.row_count);
     const auto add_rows = [&](const FactorBatch& batch) {
       for (size_t row = 0; row < batch.size(); ++row) {
-        row_group.ranker->AddRow(batch.GetId(row), batch.GetFeatures(row), batch.biases[row]);
+        row_group.ranker->AddRow(batch.GetId(row), batch.GetFeatures(row), batch.biases[row],
+                                 row_group.stripe->groups[batch.first_id + row]);
       }
     };
     ScanShardRows(row_group.stripe->shard, Side::kUsers, first, first + row_group.row_count,
                   add_rows);
   }
 
-  void SearchItems(const UserRowGroup& row_group, const ItemIndex& items,
+  void SearchItems(const UserRowGroup& row_group, const ItemIndex& items, const GroupMasks& masks,
                    std::span<const uint32_t> route_rows) const {
     const auto list_known_rows = [&](size_t user, std::vector<uint32_t>& rows) {
       const std::span<const uint32_t> known_items = row_group.stripe->known_items.GetGroup(user);
@@ -196,7 +205,7 @@ class SegmentRanker {
       }
       rows.resize(row_count);
     };
-    row_group.ranker->SearchItems(items, list_known_rows, executor_);
+    row_group.ranker->SearchItems(items, masks, list_known_rows, executor_);
     options_.report_progress();
   }
 

@@ -21,6 +21,8 @@ struct SegmentRankingOptions {
   std::function<void(uint32_t stripe, const RankingTableSchema&, const RankingProducer&)>
       write_part;
   std::function<void()> report_progress;
+  bool uses_groups =
+      false;  // Whether the chunks' flags are by group. If not, all users have group 0.
 };
 
 struct SegmentRankingSummary {

@@ -34,6 +34,9 @@ class ItemIndex::BlockSearch {
     for (uint32_t query = 0; query < filters.size(); ++query) {
       best_rows_.emplace_back(top_k, index.order_, filters[query].min_score);
       UpdateThreshold(query);
+      const TileMasks& masks = filters[query].tile_masks;
+      states_[query].tile_masks = masks ? masks->data() : nullptr;
+      states_[query].end_tile = masks ? masks->size() : SIZE_MAX;
       AppendExcludedPositions(filters[query].excluded_rows);
     }
   }
@@ -69,7 +72,13 @@ class ItemIndex::BlockSearch {
     bool CanSkip(ItemBounds items) const {
       return center_score + items.bias + quantization.norm * items.norm < min_item_score;
     }
+    uint64_t GetTileMask(size_t tile) const {
+      if (tile >= end_tile) return 0;
+      return tile_masks == nullptr ? UINT64_MAX : tile_masks[tile];
+    }
 
+    const uint64_t* tile_masks = nullptr;  // These two are ItemFilter::tile_masks.
+    size_t end_tile = 0;
     float min_item_score = 0;  // What an item must add to the scorer's offset to be kept.
     // These refer to the current cluster.
     float center_score = 0;
@@ -155,14 +164,15 @@ class ItemIndex::BlockSearch {
     const size_t end = index_.first_tiles_[cluster + 1];
     for (size_t tile = index_.first_tiles_[cluster]; tile < end && !active_queries_.empty();
          ++tile) {
-      const auto queries = SelectQueries(index_.tiles_[tile]);
+      const auto queries = SelectQueries(tile);
       const size_t hit_count = ScanTile(index_.GetTile(tile), queries, hits_.data());
       ScoreHits(tile, std::span(hits_).first(hit_count));
     }
   }
 
-  // Returns the queries that need `tile`, and retires those that need no later tile either.
-  std::span<const TileQuery> SelectQueries(const Tile tile) {
+  // Returns the queries that need a tile, and retires those that need no later tile either.
+  std::span<const TileQuery> SelectQueries(size_t tile_index) {
+    const Tile tile = index_.tiles_[tile_index];
     size_t active_count = 0;
     size_t selected_count = 0;
     for (const uint32_t query : active_queries_) {
@@ -173,9 +183,9 @@ class ItemIndex::BlockSearch {
           .scale = state.quantization.scale,
           .min_estimate = state.ComputeMinEstimate(tile),
           .index = query};
-      selected_count += state.CanSkip(tile.own) ? 0 : 1;
+      selected_count += state.CanSkip(tile.own) || state.GetTileMask(tile_index) == 0 ? 0 : 1;
       active_queries_[active_count] = query;
-      active_count += state.CanSkip(tile.remaining) ? 0 : 1;
+      active_count += state.CanSkip(tile.remaining) || tile_index >= state.end_tile ? 0 : 1;
     }
     active_queries_.resize(active_count);
     return std::span(tile_queries_).first(selected_count);
@@ -185,7 +195,7 @@ class ItemIndex::BlockSearch {
   uint64_t FindEligibleItems(size_t tile, QueryState& state) const {
     const size_t first = tile * kTileItemCount;
     const size_t item_count = index_.tiles_[tile].item_count;
-    uint64_t mask = UINT64_MAX >> (kTileItemCount - item_count);
+    uint64_t mask = UINT64_MAX >> (kTileItemCount - item_count) & state.GetTileMask(tile);
     for (; excluded_positions_[state.next_exclusion] < first + item_count; ++state.next_exclusion) {
       const size_t position = excluded_positions_[state.next_exclusion];
       if (position >= first) mask &= ~(uint64_t{1} << (position - first));

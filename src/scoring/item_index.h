@@ -22,10 +22,15 @@
 
 namespace dsgd {
 
+// By tile, the bits of the eligible ones among ItemIndex::GetTileRows. No item of a tile beyond the
+// last mask is eligible. Without a value, all items are.
+using TileMasks = std::optional<std::span<const uint64_t>>;
+
 // What one query leaves out.
 struct ItemFilter {
   std::span<const uint32_t> excluded_rows;  // In any order; they may repeat.
   double min_score = kLowestScore;
+  TileMasks tile_masks;
 };
 
 // Immutable and thread-safe. It takes PadRank(rank) + 20 bytes per item.
@@ -38,6 +43,11 @@ class ItemIndex {
   const RankingOrder& GetOrder() const { return order_; }
   // Only for Similarity::kPrediction.
   ItemBounds GetBounds() const { return tiles_.empty() ? ItemBounds() : tiles_[0].remaining; }
+
+  size_t GetTileCount() const { return tiles_.size(); }
+  std::span<const uint32_t> GetTileRows(size_t tile) const {
+    return std::span(rows_).subspan(tile * kTileItemCount, tiles_[tile].item_count);
+  }
 
   // Returns the best `top_k` rows for each query, best first. `filters` is by query, and `top_k`
   // is positive. An item whose score is NaN is left out.

@@ -10,7 +10,8 @@ namespace dsgd {
 ShardedSearch::ShardedSearch(QueryBatch queries, size_t top_k)
     : queries_(std::move(queries)), top_k_(top_k), rankings_(queries_.size()) {}
 
-void ShardedSearch::SearchShard(const ItemIndex& shard, const ExclusionLister& list_excluded) {
+void ShardedSearch::SearchShard(const ItemIndex& shard, const ExclusionLister& list_excluded,
+                                std::span<const TileMasks> tile_masks) {
   if (!CanImprove(shard.GetBounds())) return;
   std::vector<uint32_t> excluded_rows;
   std::vector<size_t> offsets = {0};
@@ -22,6 +23,7 @@ void ShardedSearch::SearchShard(const ItemIndex& shard, const ExclusionLister& l
   for (size_t query = 0; query < filters.size(); ++query) {
     filters[query].excluded_rows =
         std::span(excluded_rows).first(offsets[query + 1]).subspan(offsets[query]);
+    if (!tile_masks.empty()) filters[query].tile_masks = tile_masks[query];
     if (rankings_[query].size() == top_k_) filters[query].min_score = rankings_[query].back().score;
   }
   const auto shard_rankings = shard.Search(queries_, top_k_, filters);

@@ -22,8 +22,9 @@ class ShardedSearch {
   ShardedSearch(QueryBatch queries, size_t top_k);
 
   // `shard` may be freed afterwards. The scores found so far prune the search, and `list_excluded`
-  // is called only for the queries that need the shard.
-  void SearchShard(const ItemIndex& shard, const ExclusionLister& list_excluded);
+  // is called only for the queries that need the shard. `tile_masks` is by query, or empty.
+  void SearchShard(const ItemIndex& shard, const ExclusionLister& list_excluded,
+                   std::span<const TileMasks> tile_masks = {});
 
   // Whether an item within `bounds` could enter a ranking. It is always true for the cosine.
   bool CanImprove(ItemBounds bounds) const;

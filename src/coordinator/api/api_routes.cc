@@ -79,6 +79,7 @@ void RegisterJobRoutes(HttpServer& server, CoordinatorGateway& gateway,
     CheckRoots(job.input.validation_inputs, allowed_roots);
     CheckRoots(job.input.ratings.inputs, allowed_roots);
     CheckRoots(job.input.user_groups, allowed_roots);
+    CheckRoots(job.restrictions.ListLocations(), allowed_roots);
     if (job.publish) CheckOutputLocation(*job.publish, allowed_roots);
     return CallMethod(gateway, &Coordinator::SubmitJob, job);
   });
@@ -146,9 +147,9 @@ void RegisterModelRoutes(HttpServer& server, CoordinatorGateway& gateway) {
 HttpResponse SubmitTransfer(CoordinatorGateway& gateway, const AllowedRoots& roots,
                             const HttpRequest& request, bool is_import) {
   const Json body = ParseRequestBody(request.body.AsText());
-  const RequestFields fields(
-      body, "the transfer request",
-      {"location", "request_id", "top_k", "keep_versions", "overwrite", "allow_unverified"});
+  const RequestFields fields(body, "the transfer request",
+                             {"location", "request_id", "top_k", "group_items", "exclude_file",
+                              "keep_versions", "overwrite", "allow_unverified"});
   const TransferRequest transfer{
       .is_import = is_import,
       .model = request.path_parameters.at("model"),
@@ -158,7 +159,11 @@ HttpResponse SubmitTransfer(CoordinatorGateway& gateway, const AllowedRoots& roo
       .top_k = static_cast<uint32_t>(fields.GetInteger("top_k", 1, kMaxPublishedTopK).value_or(0)),
       .keep_versions = fields.GetInteger("keep_versions", 1, UINT32_MAX).value_or(0),
       .overwrites = fields.GetBool("overwrite").value_or(false),
-      .allows_unverified = fields.GetBool("allow_unverified").value_or(false)};
+      .allows_unverified = fields.GetBool("allow_unverified").value_or(false),
+      .restrictions = ItemRestrictions::Parse(body)};
+  if (!transfer.restrictions.empty() && transfer.top_k == 0)
+    throw Error(ErrorCode::kInvalidArgument, "group_items and exclude_file need top_k");
+  CheckRoots(transfer.restrictions.ListLocations(), roots);
   if (is_import && transfer.top_k > 0) {
     throw Error(ErrorCode::kInvalidArgument, "an import has no top_k");
   }

@@ -16,10 +16,12 @@ constexpr const char* kCandidatePrefix = "catalog/candidates/";
 MetaWrite EncodeCandidate(const Candidate& candidate) {
   Json record = {{"manifest", candidate.version.ToManifest()},
                  {"keep_versions", candidate.keep_versions}};
-  if (const auto& publication = candidate.publication)
+  if (const auto& publication = candidate.publication) {
     record["publication"] = {{"location", publication->location},
                              {"top_k", publication->top_k},
                              {"overwrite", publication->overwrites}};
+    record["publication"].update(publication->restrictions.ToJson());
+  }
   return {kCandidatePrefix + candidate.version.model, EncodeRecord(std::move(record))};
 }
 
@@ -31,7 +33,8 @@ Candidate DecodeCandidate(const Json& record) {
                              .location = publication->at("location"),
                              .top_k = publication->at("top_k"),
                              .keep_versions = candidate.keep_versions.value_or(0),
-                             .overwrites = publication->at("overwrite")};
+                             .overwrites = publication->at("overwrite"),
+                             .restrictions = ItemRestrictions::Parse(*publication)};
   }
   return candidate;
 }

@@ -54,7 +54,8 @@ JobRequest JobRequest::Parse(const Json& json) {
       json, "the job request",
       {"model", "request_id", "input", "options", "replicas", "audit_fraction",
        "checkpoint_interval_seconds", "force_ingest", "deadline_seconds", "warm_start",
-       "quality_gate", "keep_versions", "publish", "publish_top_k", "overwrite"});
+       "quality_gate", "keep_versions", "publish", "publish_top_k", "group_items", "exclude_file",
+       "overwrite"});
   JobRequest request;
   request.model = fields.GetString("model").value_or("");
   ValidateName("model", request.model);
@@ -90,6 +91,11 @@ JobRequest JobRequest::Parse(const Json& json) {
   if (request.publish_top_k > 0 && !request.publish) {
     throw Error(ErrorCode::kInvalidArgument, "publish_top_k needs publish");
   }
+  request.restrictions = ItemRestrictions::Parse(json);
+  if (!request.restrictions.empty() && request.publish_top_k == 0)
+    throw Error(ErrorCode::kInvalidArgument, "group_items and exclude_file need publish_top_k");
+  if (!request.restrictions.group_items.empty() && request.input.user_groups.empty())
+    throw Error(ErrorCode::kInvalidArgument, "group_items needs user_groups");
   if (const Json* warm_start = fields.Find("warm_start")) {
     request.warm_start = ParseWarmStart(*warm_start, request.model);
   }
@@ -104,7 +110,8 @@ TransferRequest JobRequest::CreatePublicationRequest() const {
           .location = publish.value(),
           .top_k = publish_top_k,
           .keep_versions = keep_versions.value_or(0),
-          .overwrites = overwrites};
+          .overwrites = overwrites,
+          .restrictions = restrictions};
 }
 
 Json JobRequest::ToJson() const {
@@ -119,6 +126,7 @@ Json JobRequest::ToJson() const {
   if (audit_fraction) json["audit_fraction"] = *audit_fraction;
   if (publish) json["publish"] = *publish;
   if (publish_top_k > 0) json["publish_top_k"] = publish_top_k;
+  json.update(restrictions.ToJson());
   if (overwrites) json["overwrite"] = true;
   if (warm_start) {
     json["warm_start"] = {{"model", warm_start->model}, {"version", warm_start->version}};

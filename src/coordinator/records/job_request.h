@@ -40,6 +40,7 @@ struct JobRequest {
   std::optional<uint64_t> keep_versions;  // Empty keeps every version.
   std::optional<std::string> publish;     // Where the workers write the committed version.
   uint32_t publish_top_k = 0;             // 0 publishes no recommendations.
+  ItemRestrictions restrictions;          // Of those recommendations.
   bool overwrites = false;                // As in Publication.
 };
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "coordinator/records/item_restrictions.h"
 #include "io/versioned_location.h"
 
 namespace dsgd {
@@ -16,7 +17,7 @@ struct TransferRequest {
   bool Repeats(const TransferRequest& other) const {
     return is_import == other.is_import && model == other.model && version == other.version &&
            location == other.location && top_k == other.top_k &&
-           keep_versions == other.keep_versions;
+           keep_versions == other.keep_versions && restrictions == other.restrictions;
   }
   // Unlike VersionedLocation::Parse, it accepts whatever an earlier release has stored.
   bool IsVersioned() const { return ExpandVersion(location, 0) != location; }
@@ -30,6 +31,7 @@ struct TransferRequest {
   uint64_t keep_versions = 0;      // Under a versioned location; 0 keeps all.
   bool overwrites = false;         // As in Publication.
   bool allows_unverified = false;  // Whether an import may read a directory without checksums.
+  ItemRestrictions restrictions;   // Empty if top_k is 0.
 };
 
 }  // namespace dsgd

@@ -25,8 +25,13 @@ proto::transfer::SegmentBlobs RankingPlan::DescribeSegment(uint32_t segment) con
     description.add_shards(shards_.at(stripe).ToHex());
   }
   for (const Digest& blob : blobs) description.add_known_items(blob.ToHex());
+  for (const Digest& blob : eligibility_) description.add_eligibility(blob.ToHex());
   description.set_excludes_validation_pairs(known_items_.includes_validation_pairs);
   return description;
+}
+
+void RankingPlan::RecordEligibility(const proto::transfer::Result& result) {
+  eligibility_ = ParseDigests(result.chunk_digests());
 }
 
 void RankingPlan::RecordSplit(const std::string& worker, const proto::transfer::Result& result,
@@ -48,7 +53,7 @@ std::set<uint32_t> RankingPlan::DiscardSplits(const std::string& worker) {
 }
 
 std::vector<Digest> RankingPlan::ListChunks() const {
-  std::vector<Digest> chunks;
+  std::vector<Digest> chunks = eligibility_;
   for (const Segment& segment : segments_) {
     chunks.insert(chunks.end(), segment.chunks.begin(), segment.chunks.end());
   }

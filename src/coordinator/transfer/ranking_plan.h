@@ -31,12 +31,14 @@ class RankingPlan {
   }
   proto::transfer::SegmentBlobs DescribeSegment(uint32_t segment) const;
 
+  void RecordEligibility(const proto::transfer::Result& result);
   void RecordSplit(const std::string& worker, const proto::transfer::Result& result,
                    Buffer catalog);
   // Forgets the splits of a failed worker, and returns their segments.
   std::set<uint32_t> DiscardSplits(const std::string& worker);
-  // These two require the split of every segment.
+  // Returns the blobs of the recorded results.
   std::vector<Digest> ListChunks() const;
+  // It requires the split of every segment.
   Buffer MergeCatalogs() const;
 
  private:
@@ -49,6 +51,7 @@ class RankingPlan {
 
   const std::vector<Digest>& shards_;
   const KnownItems& known_items_;
+  std::vector<Digest> eligibility_;  // The blobs of READ_ELIGIBILITY.
   std::vector<Segment> segments_;
 };
 

@@ -56,6 +56,10 @@ proto::transfer::Task TransferModel::CreateTask(proto::transfer::Task::Kind kind
   task.set_keep_versions(keep_versions);
   task.set_overwrites(overwrites);
   task.set_top_k(top_k);
+  task.mutable_group_items()->Assign(restrictions.group_items.begin(),
+                                     restrictions.group_items.end());
+  if (restrictions.exclude_file) task.set_exclude_file(*restrictions.exclude_file);
+  task.set_eligibility_id(eligibility_id);
   return task;
 }
 
@@ -84,9 +88,12 @@ TransferAttempt::TransferAttempt(EventLoop& loop, MembershipView& membership, Bl
       model_(std::move(model).value_or(TransferModel())),
       excluded_workers_(std::move(excluded_workers)),
       stall_timeout_(stall_timeout),
-      deletion_suspension_(is_import_ ? blobs.ProtectNewBlobs() : nullptr),
+      deletion_suspension_(is_import_ || !model_.restrictions.empty() ? blobs.ProtectNewBlobs()
+                                                                      : nullptr),
       progress_time_(loop.GetTime()) {
-  StartStep(is_import_ ? Task::INSPECT : Task::PREPARE, 1);
+  const Task::Kind first_step =
+      model_.restrictions.empty() ? Task::PREPARE : Task::READ_ELIGIBILITY;
+  StartStep(is_import_ ? Task::INSPECT : first_step, 1);
   if (model_.top_k > 0 && ranking_.GetSegmentCount() == 0) outcome_ = {kNoKnownItemsError};
 }
 
@@ -126,7 +133,7 @@ std::optional<TransferOutcome> TransferAttempt::Advance(const JobMemoryUse& job)
 
 void TransferAttempt::HandleNodeChange(const NodeRecord& node) {
   if (node.is_live && node.fault.empty()) return;
-  may_lack_chunks_ = step_ == Task::RANK_SEGMENT;
+  may_lack_chunks_ = step_ != Task::COMMIT;
   if (step_ == Task::SPLIT_ITEMS)
     pending_stripes_.merge(ranking_.DiscardSplits(node.identity.name));
   std::erase_if(workers_by_stripe_, [&](const auto& assignment) {
@@ -174,9 +181,13 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
     outcome_ = {fmt::format("{}: {}", node.identity.name, GetTaskError(result)),
                 result.is_retryable()};
     // If the worker of PREPARE lacks a shared mount, the errors are those of the other workers.
-    if (is_import_ || step_ == Task::PREPARE || IsS3Location(location_)) {
+    if (is_import_ || step_ == Task::PREPARE || step_ == Task::READ_ELIGIBILITY ||
+        IsS3Location(location_)) {
       outcome_->faulty_workers = SelectExclusions({node.identity.name});
     }
+  } else if (step_ == Task::READ_ELIGIBILITY) {
+    ranking_.RecordEligibility(result);
+    model_.eligibility_id = result.eligibility_id();
   } else if (step_ == Task::SPLIT_ITEMS) {
     ranking_.RecordSplit(node.identity.name, result, packet.attachments.at(1));
   } else if (step_ == Task::INSPECT) {
@@ -316,7 +327,8 @@ std::set<std::string> TransferAttempt::FindStalledWorkers() {
   }
   if (single_copy_count < std::exchange(single_copy_count_, single_copy_count))
     progress_time_ = now;
-  const bool reports_progress = IsRankingStep() || workers_by_stripe_.empty();
+  const bool reports_progress =
+      IsRankingStep() || step_ == Task::READ_ELIGIBILITY || workers_by_stripe_.empty();
   if ((now - progress_time_) / (reports_progress ? 1 : kSilentTaskTimeoutFactor) < stall_timeout_ ||
       LacksCopies())
     return {};
@@ -338,6 +350,11 @@ void TransferAttempt::StartStep(Task::Kind kind, size_t task_count) {
 }
 
 void TransferAttempt::StartNextStep() {
+  if (step_ == Task::READ_ELIGIBILITY) {
+    eligibility_reference_ = blobs_.AddReference(ranking_.ListChunks(), /*is_urgent=*/true);
+    deletion_suspension_ = {};
+    return StartStep(Task::PREPARE, 1);
+  }
   if (step_ == Task::PREPARE) return StartStep(Task::WRITE_STRIPE, model_.shards.size());
   if (step_ == Task::WRITE_STRIPE && model_.top_k > 0) {
     deletion_suspension_ = blobs_.ProtectNewBlobs();

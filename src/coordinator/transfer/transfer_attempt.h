@@ -39,8 +39,10 @@ struct TransferModel {
   std::string metadata_text;
   std::vector<Digest> shards;
   uint32_t top_k = 0;
-  KnownItems known_items;  // Needed unless top_k is 0.
-  bool is_exact = true;    // Whether imported shards hold the directory's factors bit for bit.
+  ItemRestrictions restrictions;
+  std::string eligibility_id;  // As in Publication, once READ_ELIGIBILITY has ended.
+  KnownItems known_items;      // Needed unless top_k is 0.
+  bool is_exact = true;        // Whether imported shards hold the directory's factors bit for bit.
 };
 
 struct TransferOutcome {
@@ -155,6 +157,7 @@ class TransferAttempt {
   std::vector<PartSummaries> imported_stripes_;
   ReleaseHandle deletion_suspension_;
   ReleaseHandle shard_reference_;
+  ReleaseHandle eligibility_reference_;
   std::vector<std::string> warnings_;
   TimePoint progress_time_;
   TimePoint assignment_time_;  // Of the newest task.

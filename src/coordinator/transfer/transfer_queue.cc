@@ -53,6 +53,7 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, Membership& memb
     // Up to release 0.5.0, every request had both permissions.
     transfer.request.overwrites = record.value("overwrite", !transfer.request.is_import);
     transfer.request.allows_unverified = record.value("allow_unverified", true);
+    transfer.request.restrictions = ItemRestrictions::Parse(record);
     transfer.warnings = record.value("warnings", transfer.warnings);
     transfer.retry_count = record.value("retry_count", uint64_t{0});
     transfer.request_sequence = record.value("request_sequence", transfer.sequence);
@@ -194,6 +195,7 @@ Json TransferQueue::DescribeTransfer(const Transfer& transfer) {
                  {"top_k", transfer.request.top_k},
                  {"warnings", transfer.warnings},
                  {"error", transfer.error}};
+  status.update(transfer.request.restrictions.ToJson());
   if (transfer.request.keep_versions > 0) status["keep_versions"] = transfer.request.keep_versions;
   if (transfer.error && transfer.request.overwrites) status["overwrite"] = true;
   if (transfer.error && transfer.is_superseded) status["is_superseded"] = true;
@@ -297,7 +299,8 @@ TransferModel TransferQueue::CreateModel(const TransferRequest& request,
           .keep_versions = request.keep_versions,
           .overwrites = request.overwrites,
           .metadata_text = version != nullptr ? version->metadata_text : Json().dump(),
-          .top_k = request.top_k};
+          .top_k = request.top_k,
+          .restrictions = request.restrictions};
 }
 
 // A publication that waits for a shard or for its storage does not delay jobs.
@@ -494,7 +497,8 @@ void TransferQueue::ResolveJobPublication(Transfer& publication, std::vector<Met
   if (entry == transfers_.end()) return;
   Transfer& failed = entry->second;
   if (!failed.error || failed.version != publication.version ||
-      !HaveSameLocation(failed, publication) || failed.request.top_k != publication.request.top_k) {
+      !HaveSameLocation(failed, publication) || failed.request.top_k != publication.request.top_k ||
+      failed.request.restrictions != publication.request.restrictions) {
     return;
   }
   publication.is_repair = DescribeLaterPublication(failed).empty();

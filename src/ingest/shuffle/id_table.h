@@ -49,6 +49,7 @@ class IdTable {
   }
 
   size_t size() const { return ids_.size(); }
+  const IdColumn& GetIds() const { return ids_; }
 
   // Returns the ids by index and frees the table, which must not be used afterwards.
   IdColumn TakeIds();

@@ -37,7 +37,7 @@ class FileOutput : public ModelOutput {
 
   void WriteRankingPart(uint32_t stripe, const RankingTableSchema& schema,
                         const RankingProducer& produce_batches) final {
-    WriteFile(GetRankingPartName(stripe, schema.model_digest, top_k_),
+    WriteFile(GetRankingPartName(stripe, schema.model_digest, FormatRankingLabel(top_k_)),
               [&](const auto& sink) { dsgd::WriteRankingPart(schema, produce_batches, sink); });
   }
 
@@ -255,7 +255,7 @@ class S3Output : public FileOutput {
   FileSizes ListFiles() const { return layout_.ListFiles(store_, location_); }
 
   void SetClaimPrefix(std::string_view content_id, size_t top_k) {
-    claim_prefix_ = FormatClaimPrefix(content_id, top_k);
+    claim_prefix_ = FormatClaimPrefix(content_id, FormatRankingLabel(top_k));
     OutputLayout::RequireUnclaimed(location_, files_, claim_prefix_);
   }
 

@@ -27,8 +27,8 @@ bool IsMountPoint(const fs::path& directory) {
 
 }  // namespace
 
-std::string FormatClaimPrefix(std::string_view content_id, size_t top_k) {
-  return fmt::format("{}{}-top{}-", kClaimPrefix, Digest::Compute(content_id).ToHex(), top_k);
+std::string FormatClaimPrefix(std::string_view content_id, std::string_view ranking_label) {
+  return fmt::format("{}{}-{}-", kClaimPrefix, Digest::Compute(content_id).ToHex(), ranking_label);
 }
 
 Error MakeUnrecordedFileError(const std::string& location, const std::string& path) {
@@ -162,7 +162,8 @@ FileSizes OutputLayout::ListFiles(FileStore& store, const std::string& location)
 }
 
 OutputLayout CreateLayout(OutputKind kind) {
-  const std::string ranking_part = R"(ranking-\d+(-[0-9a-f]{16}-top\d+(-[0-9a-f]{8})?)?\.parquet)";
+  const std::string ranking_part =
+      R"(ranking-\d+(-[0-9a-f]{16}-top\d+(of[0-9a-f]{16})?(-[0-9a-f]{8})?)?\.parquet)";
   if (kind == OutputKind::kRankingTable) {
     return {.name = "ranking table",
             .commit_file = kRankingMarkerName,

@@ -18,8 +18,9 @@ using FileSizes = std::map<std::string, int64_t>;  // By relative path.
 // Starts the name of an object that reserves an S3 prefix for an unfinished output.
 inline constexpr const char* kClaimPrefix = ".dsgd-claim-";
 
-// Returns the start of the claims of all writers whose bytes `content_id` and `top_k` determine.
-std::string FormatClaimPrefix(std::string_view content_id, size_t top_k);
+// Returns the start of the claims of all writers whose bytes `content_id` and the result of
+// FormatRankingLabel determine.
+std::string FormatClaimPrefix(std::string_view content_id, std::string_view ranking_label);
 
 // Returns the error for a file that has the name of a part, but that no record attributes to dsgd.
 Error MakeUnrecordedFileError(const std::string& location, const std::string& path);

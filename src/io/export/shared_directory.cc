@@ -172,7 +172,7 @@ class SharedDirectory : public SharedFileOutput {
   // Returns the suffix of the published ranking parts with this digest and top-k, if they have one.
   std::string FindRankingSuffix() const {
     if (root_ || publication_.top_k == 0) return "";
-    const std::string infix = fmt::format("-{:.16}-top{}-", identity_.digest, publication_.top_k);
+    const std::string infix = fmt::format("-{:.16}-{}-", identity_.digest, GetRankingLabel());
     for (const StoredEntry& entry :
          store_.ListEntries(fs::path(target_) / kRecommendationsName, /*is_recursive=*/false)) {
       const std::string name = fs::path(entry.relative_path).stem();

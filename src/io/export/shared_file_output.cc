@@ -11,9 +11,10 @@
 namespace dsgd {
 namespace {
 
-std::string GetRankingPartPath(uint32_t stripe, const std::string& model_digest, uint32_t top_k) {
+std::string GetRankingPartPath(uint32_t stripe, const std::string& model_digest,
+                               std::string_view label) {
   return fmt::format("{}/{}", kRecommendationsName,
-                     GetRankingPartName(stripe, model_digest, top_k));
+                     GetRankingPartName(stripe, model_digest, label));
 }
 
 // It reads through no symbolic link, which could lead out of the allowed roots.
@@ -53,7 +54,7 @@ void SharedFileOutput::WriteStripe(uint32_t stripe, const Shard& shard) {
 
 void SharedFileOutput::WriteRankingPart(uint32_t stripe, const RankingTableSchema& schema,
                                         const RankingProducer& produce_batches) {
-  WriteFile(GetRankingPartPath(stripe, identity_.digest, publication_.top_k),
+  WriteFile(GetRankingPartPath(stripe, identity_.digest, GetRankingLabel()),
             [&](const auto& sink) { dsgd::WriteRankingPart(schema, produce_batches, sink); });
 }
 
@@ -65,10 +66,14 @@ std::set<std::string> SharedFileOutput::ListPartPaths() const {
       paths.insert(GetPartPath(side, stripe, identity_.digest));
     }
     if (publication_.top_k > 0) {
-      paths.insert(GetRankingPartPath(stripe, identity_.digest, publication_.top_k));
+      paths.insert(GetRankingPartPath(stripe, identity_.digest, GetRankingLabel()));
     }
   }
   return paths;
+}
+
+std::string SharedFileOutput::GetRankingLabel() const {
+  return FormatRankingLabel(publication_.top_k, publication_.eligibility_id);
 }
 
 std::string SharedFileOutput::GetRankingMarkerPath() {
@@ -98,8 +103,8 @@ void SharedFileOutput::RequireSameModel(FileStore& store, const FileSizes& files
 
 Error SharedFileOutput::MakeOtherTopKError() const {
   return {ErrorCode::kConflict,
-          "the output {} already holds this model with another top-k; pass the same --top-k or "
-          "choose a new location",
+          "the output {} already holds this model with another top-k or other eligible items; pass "
+          "the same --top-k, --group-items and --exclude-file, or choose a new location",
           target_};
 }
 

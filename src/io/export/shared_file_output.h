@@ -31,6 +31,7 @@ class SharedFileOutput : public SharedOutput {
   virtual void WriteFile(const std::string& relative_path, const WriteContent& write_content) = 0;
 
   std::set<std::string> ListPartPaths() const;
+  std::string GetRankingLabel() const;
   static std::string GetRankingMarkerPath();
   // Returns those of `files` that are in a table but not of this publication.
   std::vector<std::string> ListForeignPaths(const FileSizes& files) const;

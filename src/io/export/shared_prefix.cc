@@ -103,7 +103,7 @@ class SharedPrefix : public SharedFileOutput {
 
   // All attempts that write the same bytes share it.
   std::string GetClaimPrefix() const {
-    return FormatClaimPrefix(RemoveChecksum(publication_.metadata).dump(), publication_.top_k);
+    return FormatClaimPrefix(RemoveChecksum(publication_.metadata).dump(), GetRankingLabel());
   }
 
   std::string GetClaimPath() const {

@@ -10,7 +10,9 @@
 #include "base/proto.h"
 #include "base/resident_size.h"
 #include "base/thread_pool.h"
+#include "io/id_list.h"
 #include "model/stored_size.h"
+#include "ranking/eligibility_table.h"
 #include "ranking/segment_ranking.h"
 
 namespace dsgd {
@@ -53,10 +55,44 @@ SegmentBlobs OpenSegment(const RankingTaskContext& context) {
           .shards = ParseDigests(segment.shards()),
           .known_items = ParseDigests(segment.known_items()),
           .excludes_validation_pairs = segment.excludes_validation_pairs(),
+          .eligibility = ParseDigests(segment.eligibility()),
           .start_fetch = [&context](const Digest& digest) { return StartFetch(context, digest); }};
 }
 
 }  // namespace
+
+void CheckItemRestrictions(const proto::transfer::Task& task, const AllowedRoots& roots) {
+  CheckGroupItems({task.group_items().begin(), task.group_items().end()}, roots);
+  if (task.has_exclude_file()) ReadIdList(task.exclude_file(), roots);
+}
+
+std::vector<Buffer> RunEligibilityTask(const RankingTaskContext& context, const AllowedRoots& roots,
+                                       proto::transfer::Result& result) {
+  const proto::transfer::Task& task = context.task;
+  const DatasetSummary dataset = ModelInfo::Parse(context.metadata).dataset;
+  EligibilitySpec spec{.group_items = {task.group_items().begin(), task.group_items().end()},
+                       .item_id_type = dataset.item_id_type,
+                       .roots = roots,
+                       .report_progress = context.report_progress};
+  if (!spec.group_items.empty()) {
+    if (dataset.groups.empty()) throw Error(ErrorCode::kConflict, "{}", kNoUserGroupsError);
+    for (const GroupCounts& group : dataset.groups) spec.group_names.push_back(group.name);
+  }
+  if (task.has_exclude_file()) {
+    const std::vector<std::string> entries = ReadIdList(task.exclude_file(), roots);
+    const bool is_numeric = dataset.item_id_type != IdType::kString;
+    spec.excluded_ids = ListPossibleIds(entries, is_numeric);
+    if (const auto warning = is_numeric ? DescribeTextIds(entries) : std::nullopt)
+      result.add_warnings(*warning);
+  }
+  ThreadPool pool(context.node.thread_count, kRankingNiceIncrement);
+  const EligibilityTable table(spec, pool);
+  for (const std::string& warning : table.GetWarnings()) result.add_warnings(warning);
+  std::vector<Buffer> blobs = table.Encode(pool);
+  for (const Buffer& blob : blobs) result.add_chunk_digests(Digest::Compute(blob.AsText()).ToHex());
+  result.set_eligibility_id(ComputeEligibilityId(blobs));
+  return blobs;
+}
 
 ItemChunks RunSplitTask(const RankingTaskContext& context) {
   // Each thread holds a shard.
@@ -78,7 +114,8 @@ void RunRankingTask(const RankingTaskContext& context, const Buffer& catalog,
                   {.top_k = context.task.top_k(),
                    .memory_budget_bytes = MeasureMemoryBudget(context.node.memory_limit_bytes),
                    .write_part = std::bind_front(&SharedOutput::WriteRankingPart, &output),
-                   .report_progress = context.report_progress},
+                   .report_progress = context.report_progress,
+                   .uses_groups = !context.task.group_items().empty()},
                   pool);
   spdlog::info("ranked segment {} in {:.1f} s, with {} item rows fetched in {} passes",
                context.task.stripe(), ToSeconds(context.loop.GetTime() - start_time),

@@ -1,5 +1,5 @@
-// The tasks SPLIT_ITEMS and RANK_SEGMENT, which compute a publication's recommendations. They block
-// until the event loop has fetched their blobs.
+// The tasks READ_ELIGIBILITY, SPLIT_ITEMS and RANK_SEGMENT, which compute a publication's
+// recommendations. They block until the event loop has fetched their blobs.
 #pragma once
 
 #include <functional>
@@ -24,6 +24,13 @@ struct RankingTaskContext {
   std::function<void()> report_progress;
   std::function<void()> check_cancellation;
 };
+
+// Throws if the task's group_items or exclude_file cannot be read.
+void CheckItemRestrictions(const proto::transfer::Task& task, const AllowedRoots& roots);
+
+// Returns the blobs, and sets the fields of `result` that describe them.
+std::vector<Buffer> RunEligibilityTask(const RankingTaskContext& context, const AllowedRoots& roots,
+                                       proto::transfer::Result& result);
 
 ItemChunks RunSplitTask(const RankingTaskContext& context);
 

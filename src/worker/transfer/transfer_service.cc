@@ -68,7 +68,7 @@ struct TransferService::Operation {
   Buffer metadata_text;
   Buffer shard;                     // The input of WRITE_STRIPE, or the output of READ_STRIPE.
   Buffer item_catalog;              // The output of SPLIT_ITEMS, or the input of RANK_SEGMENT.
-  std::vector<Buffer> item_chunks;  // The output of SPLIT_ITEMS.
+  std::vector<Buffer> item_chunks;  // The output of SPLIT_ITEMS or READ_ELIGIBILITY.
   std::function<void()> check_cancellation;  // Thread-safe.
   proto::transfer::Result result;
   std::atomic<bool> has_progressed = false;
@@ -184,7 +184,8 @@ void TransferService::StartOperation(const OperationPointer& operation) {
   };
   RunInBackground(GetExecutor(/*is_check=*/false), loop_, run_operation,
                   scope_.Bind(finish_operation));
-  if (operation->task.has_segment()) ScheduleProgressReport(operation);
+  if (operation->task.has_segment() || operation->task.kind() == Task::READ_ELIGIBILITY)
+    ScheduleProgressReport(operation);
 }
 
 void TransferService::StoreItemChunks(const OperationPointer& operation) {
@@ -230,6 +231,15 @@ void TransferService::RunOperation(Operation& operation,
   const Json metadata = ParseJsonText(std::exchange(operation.metadata_text, {}).AsText());
   const RankingTaskContext ranking{task,   metadata,        link_.GetIdentity(),         loop_,
                                    blobs_, report_progress, operation.check_cancellation};
+  if (task.kind() == Task::READ_ELIGIBILITY) {
+    operation.item_chunks = RunEligibilityTask(ranking, roots_, operation.result);
+    return;
+  }
+  if (task.kind() == Task::CHECK) {
+    CheckItemRestrictions(task, roots_);
+    // Whether the location has this version's table depends on the eligibility_id.
+    if (!metadata.is_null() && (task.has_exclude_file() || !task.group_items().empty())) return;
+  }
   if (task.kind() == Task::SPLIT_ITEMS) {
     ItemChunks chunks = RunSplitTask(ranking);
     for (const auto& chunk : chunks.catalog.chunks())
@@ -258,11 +268,11 @@ void TransferService::RunOperation(Operation& operation,
   if (task.kind() == Task::PREPARE) {
     operation.result.set_model_directory(ResolveLocation(task.location(), roots_));
   }
-  const auto output =
-      runtime_.open_output({task.location(), task.attempt_id(), metadata, task.top_k(),
-                            task.model(), task.version(), task.last_version(), task.keep_versions(),
-                            task.overwrites(), operation.catalog_id, report_progress},
-                           roots_);
+  const auto output = runtime_.open_output(
+      {task.location(), task.attempt_id(), metadata, task.top_k(), task.model(), task.version(),
+       task.last_version(), task.keep_versions(), task.overwrites(), operation.catalog_id,
+       task.eligibility_id(), report_progress},
+      roots_);
   if (task.kind() == Task::CHECK) output->Check();
   if (task.kind() == Task::PREPARE) output->Prepare();
   if (task.kind() == Task::WRITE_STRIPE) {

@@ -1,0 +1,268 @@
+#include "ranking/eligibility_table.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "base/buffer_concatenation.h"
+#include "base/error.h"
+#include "base/validation.h"
+#include "io/csv_id.h"
+#include "io/query_input.h"
+#include "ranking/grouped_values.h"
+#include "ranking/id_index.h"
+
+namespace dsgd {
+namespace {
+
+constexpr size_t kEligibilityBucketCount = 64;
+constexpr size_t kMinBlobItemCount = size_t{1} << 20;
+constexpr size_t kMaxReportedGroupCount = 10;
+constexpr const char* kGroupItemsSubject =
+    "--group-items, a table with the columns group and item_id";
+
+uint64_t HashListedItem(IdView item) { return item.ComputeHash(MixBits(2)); }
+size_t GetEligibilityBucket(uint64_t hash) { return ReduceToRange(hash, kEligibilityBucketCount); }
+
+// The users of its rows are the names of the groups.
+InputOptions GetGroupItemOptions(const std::vector<std::string>& group_items) {
+  return {.inputs = group_items,
+          .user_column = "group",
+          .has_literal_ids = true,  // NA is a country.
+          .is_value_optional = true};
+}
+
+// Followed by the output of ConcatenateBuffers for an IdColumn and its flags. Those have one more
+// row, for the items that no blob lists.
+struct EligibilityPreamble {
+  std::array<uint64_t, 2> section_sizes{};
+  std::array<uint64_t, 6> padding{};
+};
+static_assert(sizeof(EligibilityPreamble) == GetPaddedBufferSize(1));
+
+Buffer EncodeEligibility(const IdColumn& ids, std::vector<uint8_t> flags) {
+  const Buffer encoded_ids = ids.Encode();
+  const EligibilityPreamble preamble{{encoded_ids.size(), flags.size()}};
+  return ConcatenateBuffers(std::vector{Buffer::CopyFrom(&preamble, sizeof(preamble)), encoded_ids,
+                                        Buffer::FromVector(std::move(flags))});
+}
+
+}  // namespace
+
+void CheckGroupItems(const std::vector<std::string>& group_items, const AllowedRoots& roots) {
+  if (group_items.empty()) return;
+  RunWithTableErrors(kGroupItemsSubject, [&] {
+    QueryInput(GetGroupItemOptions(group_items), Objective::kPlays, roots).ListSplits();
+  });
+}
+
+class EligibilityTable::Builder {
+ public:
+  Builder(const EligibilitySpec& spec, EligibilityTable& table)
+      : spec_(spec), table_(table), has_rows_(spec.group_names.size() + 1) {
+    for (size_t group = 0; group < spec.group_names.size(); ++group)
+      groups_[IdView::FromText(spec.group_names[group])] = static_cast<GroupIndex>(group);
+    table.unlisted_flags_.resize(spec.group_names.size() / 8 + 1);
+    for (Bucket& bucket : table.buckets_) bucket.flags.row_bytes = table.unlisted_flags_.size();
+  }
+
+  void ReadGroupItems(Executor& executor) {
+    const QueryInput source(GetGroupItemOptions(spec_.group_items), Objective::kPlays, spec_.roots);
+    const std::vector<InputSplit> splits = source.ListSplits().splits;
+    RunParallelFor(executor, splits.size(), [&](size_t split) {
+      source.ReadSplit(splits[split], [&](const RatingBatch& batch) {
+        spec_.report_progress();
+        AddBatch(batch, split);
+      });
+    });
+  }
+
+  // A misspelled group would otherwise lift its users' restriction without a sign.
+  void CheckGroups() const {
+    if (std::ranges::count(has_rows_, true) == 0) {
+      if (unknown_groups_.empty()) throw Error(ErrorCode::kInvalidInput, "it has no rows");
+      throw Error(ErrorCode::kInvalidInput,
+                  "none of its groups, such as {:?}, is one of the users'",
+                  *unknown_groups_.begin());
+    }
+    for (const std::string& name : unknown_groups_) {
+      table_.warnings_.push_back(
+          fmt::format("--group-items has the group {:?}, which is none of the users'", name));
+    }
+  }
+
+  // A group without rows may have every item that is not excluded.
+  void FinishFlags() {
+    std::vector<uint8_t>& unlisted_flags = table_.unlisted_flags_;
+    for (size_t group = 0; group < has_rows_.size(); ++group) {
+      if (!has_rows_[group]) SetFlag(unlisted_flags, group);
+    }
+    for (Bucket& bucket : table_.buckets_) {
+      for (size_t row = 0; row < bucket.table.size(); ++row) {
+        const std::span<uint8_t> flags = bucket.flags.GetRow(row);
+        std::ranges::transform(flags, unlisted_flags, flags.begin(), std::bit_or());
+      }
+    }
+    for (size_t row = 0; row < spec_.excluded_ids.size(); ++row) {
+      const IdView item = spec_.excluded_ids[row];
+      std::ranges::fill(InsertItem(item, HashListedItem(item)), 0);
+    }
+  }
+
+ private:
+  struct Row {
+    IdView item;
+    uint64_t hash;
+    GroupIndex group;
+  };
+
+  static void SetFlag(std::span<uint8_t> flags, size_t group) {
+    flags[group / 8] |= 1 << group % 8;
+  }
+
+  std::span<uint8_t> InsertItem(IdView item, uint64_t hash) {
+    Bucket& bucket = table_.buckets_[GetEligibilityBucket(hash)];
+    const uint32_t row = bucket.table.Insert(item, hash);
+    bucket.flags.bytes.resize(bucket.table.size() * bucket.flags.row_bytes);
+    return bucket.flags.GetRow(row);
+  }
+
+  // Returns the rows of the users' groups, and records all groups.
+  std::vector<Row> SelectRows(const RatingBatch& batch) {
+    std::vector<Row> rows;
+    std::vector<bool> has_rows(has_rows_.size());
+    std::set<IdView> unknown_groups;
+    CsvIdParser parser(/*is_numeric=*/true);
+    auto group = groups_.end();
+    for (size_t row = 0; row < batch.values.size(); ++row) {
+      const IdView name = batch.users[row];
+      if (row == 0 || name != batch.users[row - 1]) group = groups_.find(name);
+      if (group == groups_.end()) {
+        unknown_groups.insert(name);
+        continue;
+      }
+      IdView item = batch.items[row];
+      if (item.kind == IdKind::kText && spec_.item_id_type != IdType::kString)
+        item = parser.ParseId({.text = item.text});
+      rows.push_back({item, HashListedItem(item), group->second});
+      has_rows[group->second] = true;
+    }
+    const std::lock_guard lock(group_mutex_);
+    for (size_t index = 0; index < has_rows.size(); ++index) {
+      if (has_rows[index]) has_rows_[index] = true;
+    }
+    for (const IdView name : unknown_groups) {
+      unknown_groups_.insert(name.ToText());
+      if (unknown_groups_.size() > kMaxReportedGroupCount)
+        unknown_groups_.erase(std::prev(unknown_groups_.end()));
+    }
+    return rows;
+  }
+
+  // Splits start at different buckets, so that they seldom wait for each other.
+  void AddBatch(const RatingBatch& batch, size_t split) {
+    const std::vector<Row> rows = SelectRows(batch);
+    const auto sorted = GroupedValues<const Row*>::Create(mutexes_.size(), [&](const auto& visit) {
+      for (const Row& row : rows) visit(GetEligibilityBucket(row.hash), &row);
+    });
+    for (size_t step = 0; step < mutexes_.size(); ++step) {
+      const size_t bucket = (MixBits(split) + step) % mutexes_.size();
+      const std::lock_guard lock(mutexes_[bucket]);
+      for (const Row* row : sorted.GetGroup(bucket))
+        SetFlag(InsertItem(row->item, row->hash), row->group);
+    }
+  }
+
+  const EligibilitySpec& spec_;
+  EligibilityTable& table_;
+  std::map<IdView, GroupIndex> groups_;
+  std::array<std::mutex, kEligibilityBucketCount> mutexes_;  // By bucket.
+  std::mutex group_mutex_;                                   // Guards the fields below.
+  std::vector<bool> has_rows_;                               // By GroupIndex.
+  std::set<std::string> unknown_groups_;                     // The first ones by name.
+};
+
+EligibilityTable::EligibilityTable(const EligibilitySpec& spec, Executor& executor)
+    : buckets_(kEligibilityBucketCount) {
+  Builder builder(spec, *this);
+  RunWithTableErrors(kGroupItemsSubject, [&] {
+    if (spec.group_items.empty()) return;
+    builder.ReadGroupItems(executor);
+    builder.CheckGroups();
+  });
+  builder.FinishFlags();
+}
+
+std::span<const uint8_t> EligibilityTable::FindFlags(IdView item) const {
+  const uint64_t hash = HashListedItem(item);
+  const Bucket& bucket = buckets_[GetEligibilityBucket(hash)];
+  const std::optional<uint32_t> row = bucket.table.Find(item, hash);
+  return row ? bucket.flags.GetRow(*row) : unlisted_flags_;
+}
+
+GroupFlags EligibilityTable::FindFlags(const IdColumn& items) const {
+  GroupFlags flags{.row_bytes = unlisted_flags_.size()};
+  for (size_t row = 0; row < items.size(); ++row) flags.AppendRows(FindFlags(items[row]));
+  return flags;
+}
+
+std::vector<Buffer> EligibilityTable::Encode(Executor& executor) const {
+  std::vector<std::vector<uint32_t>> orders(buckets_.size());
+  RunParallelFor(executor, buckets_.size(), [&](size_t index) {
+    orders[index] = shuffle::SortIds(buckets_[index].table.GetIds(), MixBits(3));
+  });
+  std::vector<Buffer> blobs;
+  IdColumn ids;
+  GroupFlags flags;
+  for (size_t index = 0; index < buckets_.size(); ++index) {
+    for (const uint32_t row : orders[index]) {
+      ids.Append(buckets_[index].table.GetIds()[row]);
+      flags.AppendRows(buckets_[index].flags.GetRow(row));
+    }
+    if (ids.size() < kMinBlobItemCount && index + 1 < buckets_.size()) continue;
+    flags.AppendRows(unlisted_flags_);
+    blobs.push_back(EncodeEligibility(std::exchange(ids, {}), std::exchange(flags.bytes, {})));
+  }
+  return blobs;
+}
+
+GroupFlags FindEncodedFlags(size_t blob_count, const std::function<Buffer(size_t)>& load_blob,
+                            const IdColumn& items) {
+  GroupFlags result;
+  if (blob_count == 0) return result;
+  const IdIndex item_index(items);
+  for (size_t index = 0; index < blob_count; ++index) {
+    const Buffer blob = load_blob(index);
+    EligibilityPreamble preamble;
+    std::memcpy(&preamble, blob.Slice(0, sizeof(preamble)).data(), sizeof(preamble));
+    const std::vector<Buffer> sections = SplitBuffers(
+        blob.Slice(sizeof(preamble), blob.size() - sizeof(preamble)), preamble.section_sizes);
+    const IdColumn ids = IdColumn::Decode(sections[0]);
+    const auto flags = sections[1].AsSpan<uint8_t>();
+    if (index == 0) {
+      result.row_bytes = flags.size() / (ids.size() + 1);
+      for (size_t row = 0; row < items.size(); ++row)
+        result.AppendRows(flags.last(result.row_bytes));
+    }
+    RequireValid(!flags.empty() && flags.size() == (ids.size() + 1) * result.row_bytes,
+                 "a table of eligible items", "size");
+    const std::vector<uint32_t> rows = item_index.FindRows(ids);
+    for (size_t entry = 0; entry < rows.size(); ++entry) {
+      if (rows[entry] == IdIndex::kNoRow) continue;
+      std::ranges::copy(flags.subspan(entry * result.row_bytes, result.row_bytes),
+                        result.GetRow(rows[entry]).begin());
+    }
+  }
+  return result;
+}
+
+std::string ComputeEligibilityId(const std::vector<Buffer>& blobs) {
+  std::string digests;
+  for (const Buffer& blob : blobs) digests += Digest::Compute(blob.AsText()).ToHex();
+  return Digest::Compute(digests).ToHex().substr(0, 16);
+}
+
+}  // namespace dsgd
