@@ -29,13 +29,18 @@ def create_window_options(night_index: int) -> list[object]:
     return ["--since", since, "--until", until, "--validation-after", last_day]
 
 
+def create_night_arguments(log: str, model: str, night_index: int) -> list[object]:
+    """Return the arguments of `dsgd submit`."""
+    job = [log, "--model", model, "--objective", "plays", "--time-column", "day"]
+    job += ["--half-life", "14d", "--refit", "--max-regression", "0.05", "--warm-start", model]
+    return [*job, "--keep-versions", "2", *create_window_options(night_index)]
+
+
 def run_nights(cluster: Cluster, log: str, night_count: int, options: list[str]) -> None:
     model = f"benchmark-{time.time_ns()}"
-    job = ["submit", log, "--model", model, "--objective", "plays", "--time-column", "day"]
-    job += ["--half-life", "14d", "--refit", "--max-regression", "0.05", "--warm-start", model]
-    job += ["--keep-versions", "2", "--wait", "--progress", "none", *options]
     for night_index in range(night_count):
-        status = cluster.run_json(*job, *create_window_options(night_index))
+        job = create_night_arguments(log, model, night_index)
+        status = cluster.run_json("submit", *job, "--wait", "--progress", "none", *options)
         print(f"night {night_index + 1}: {describe_job(status)}", flush=True)
     cluster.run_json("model", "delete", model, "--all")
 

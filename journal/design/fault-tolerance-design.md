@@ -68,7 +68,7 @@ echoes the leader's reply, so a link that fails in one direction counts as faile
 
 | Partial partition | Result |
 |---|---|
-| Two workers reach the leader but not each other | One, if possible not the holder of a segment's last replica, is left out of the job for 10 s, doubling to 5 minutes. Each job finds this out anew, in about 1.5 s |
+| Two workers reach the leader but not each other | In training, a third worker [forwards their messages](../bugs/training/excluded-peer-loses-replica.md). In ingest, without such a worker, or at a worker's third broken link, one is left out of the job for 10 s, doubling to 5 minutes. Each attempt finds this out anew, in about 1.5 s |
 | A worker reaches other workers but not the leader | It counts as dead, unless it has [relays](../../docs/architecture.md#processes) |
 | The leader reaches etcd but loses most workers | During a job it resigns after about 3.5 s, and another meta node leads |
 

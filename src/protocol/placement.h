@@ -55,6 +55,17 @@ inline uint32_t GetOwner(const Placement& placement, uint32_t segment) {
   return placement.segments(static_cast<int>(segment)).members(0).node();
 }
 
+// Returns `receiver`, or the forwarder if its link to `sender` has a detour.
+inline uint32_t GetNextHop(const Placement& placement, uint32_t sender, uint32_t receiver) {
+  for (const proto::job::Detour& detour : placement.detours()) {
+    if (detour.first_node() == std::min(sender, receiver) &&
+        detour.second_node() == std::max(sender, receiver)) {
+      return detour.forwarder();
+    }
+  }
+  return receiver;
+}
+
 // Appends a segment to a placement that is about to become generation 1.
 inline void AddFirstOwner(Placement& placement, uint32_t node) {
   Member& owner = *placement.add_segments()->add_members();

@@ -1,6 +1,5 @@
 // One network fault makes several healthy workers look failed, and then another worker crashes.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/script.h"
 #include "simulation/simulation.h"
@@ -113,42 +112,31 @@ TEST(ReplicaRetention, AWorkerWhoseLinksFailInSequenceIsTheOneExcluded) {
   }
 }
 
-// The links of one worker fail in sequence. Its healthy peer is excluded first and loses its
-// replica, whose replacement cannot copy from the faulty worker. Only two workers ever fail.
-void CrashTwoWorkersAfterAPeerIsExcluded(Script& script) {
-  const std::string faulty = "worker-3";  // Of two equal scores, the lower name is excluded.
-  script.WaitForEpoch(3);
-  int segment = 0;
-  while (segment < 3 && script.ListMembers(segment).at(1) != faulty) ++segment;
-  const std::vector<std::string> members = script.ListMembers(segment);
-  const auto is_member = [&](const std::string& name) {
-    return std::ranges::count(script.ListMembers(segment), name) > 0;
-  };
-  script.faults.CutOffFor({faulty}, {members[0]}, 10s);
-  script.WaitUntil([&] { return !is_member(members[0]); }, "the exclusion of the owner");
-  script.faults.CutOffFor({faulty}, script.cluster.worker_names, 10s);
-  script.WaitUntil([&] { return script.ListMembers(segment).front() != faulty; },
-                   "the exclusion of the faulty worker");
-  script.faults.CrashFor(members[2], 1s);
-  script.RunFor(script.faults.GetRecoveryTime() + 1s - script.cluster.simulator.GetTime());
-  script.faults.CrashFor(faulty, 1s);
-}
-
-TEST(ReplicaRetention, ExpectedFailureFailingLinksAndOneOtherCrashLoseNoSegment) {
-  EXPECT_NONFATAL_FAILURE(
-      {
-        const auto change_scenario = [](Scenario& scenario) {
-          SimplifyScenario(scenario);
-          UseLongJob(4)(scenario);
-        };
-        EXPECT_THAT(RunSimulation({.seed = 0,
-                                   .change_scenario = change_scenario,
-                                   .prints_log = std::getenv("DSGD_SIMULATION_LOG") != nullptr,
-                                   .run_script = CrashTwoWorkersAfterAPeerIsExcluded})
-                        .violations,
-                    testing::IsEmpty());
+// The links of one worker fail in sequence. The first does not show which end is faulty, and a
+// replacement of the healthy end could not copy from the faulty one. Only two workers ever fail.
+TEST(ReplicaRetention, FailingLinksAndOneOtherCrashLoseNoSegment) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const std::string faulty = "worker-3";  // Of two equal scores, the lower name is excluded.
+        script.WaitForEpoch(3);
+        int segment = 0;
+        while (segment < 3 && script.ListMembers(segment).at(1) != faulty) ++segment;
+        const std::vector<std::string> members = script.ListMembers(segment);
+        const uint64_t generation = script.history.state.placement().generation();
+        script.faults.CutOffFor({faulty}, {members[0]}, 10s);
+        script.WaitUntil([&] { return script.history.state.placement().generation() > generation; },
+                         "the reaction to the first link");
+        script.faults.CutOffFor({faulty}, script.cluster.worker_names, 10s);
+        script.WaitUntil(
+            [&] { return std::ranges::count(script.ListMembers(segment), faulty) == 0; },
+            "the exclusion of the faulty worker");
+        EXPECT_EQ(script.ListMembers(segment).front(), members[0]);
+        script.faults.CrashFor(members[2], 1s);
+        script.RunFor(script.faults.GetRecoveryTime() + 1s - script.cluster.simulator.GetTime());
+        script.faults.CrashFor(faulty, 1s);
+        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
       },
-      "P4: training restarts after 2 failures");
+      UseLongJob(4), /*seed_count=*/12);
 }
 
 TEST(ReplicaRetention, ReplacementsEndTheWaitForTwoUnreachableWorkers) {

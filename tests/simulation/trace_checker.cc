@@ -334,7 +334,7 @@ void TraceChecker::ObserveReport(const std::string& sender, const Packet& packet
   faults_.Signal(is_final ? Trigger::kCommit : Trigger::kCheckpoint, sender);
 }
 
-void TraceChecker::ObservePeerMessage(const std::string& sender, const std::string& receiver,
+void TraceChecker::ObservePeerMessage(const std::string& sender, const std::string& next_hop,
                                       const Packet& packet) {
   const auto message = ParseProto<proto::job::PeerMessage>(packet.header);
   const RunOrder order = GetRunOrder(message.run());
@@ -349,6 +349,11 @@ void TraceChecker::ObservePeerMessage(const std::string& sender, const std::stri
   InstallGeneration(sender, order, message.generation());
   const Placement* placement = history_.FindPlacement(order, message.generation());
   if (placement == nullptr) return;
+  if (GetNode(*placement, message.sender()).name() != sender)
+    return record_.CountPath("message forwarded on a detour");
+  const std::string& receiver = message.has_final_receiver()
+                                    ? GetNode(*placement, message.final_receiver()).name()
+                                    : next_hop;
   const bool has_started = !runs_[order].passes.empty();
   if (const std::optional<uint32_t> node = FindNode(*placement, receiver)) {
     waves_.ObserveMessage(message, packet.attachments.size(), *node, *placement, runs_[order].grid,
@@ -430,6 +435,7 @@ void TraceChecker::ObserveDelivery(const Address& /*sender*/, const Address& rec
 
 void TraceChecker::DeliverTraining(const std::string& receiver, Packet& packet) {
   const auto message = ParseProto<proto::job::PeerMessage>(packet.header);
+  if (message.has_final_receiver()) return;
   const RunOrder order = GetRunOrder(message.run());
   Worker& worker = GetWorker(receiver, order);
   if (message.generation() >= worker.generation) DeliverProgress(receiver, message);

@@ -113,7 +113,7 @@ class TraceChecker {
                         const Position& position);
   void ObserveCommand(const Packet& packet);
   void ObserveReport(const std::string& sender, const Packet& packet);
-  void ObservePeerMessage(const std::string& sender, const std::string& receiver,
+  void ObservePeerMessage(const std::string& sender, const std::string& next_hop,
                           const Packet& packet);
   void CheckSnapshot(const std::string& sender, const proto::job::PeerMessage& message);
   void CorruptColumn(proto::job::PeerMessage message, Packet& packet);

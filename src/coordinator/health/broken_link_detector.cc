@@ -35,6 +35,17 @@ std::set<uint32_t> ListLastHolders(const Placement& placement, const auto& is_re
   return nodes;
 }
 
+// A healthy worker has at most one broken link per faulty worker.
+bool AllowDetours(const Placement& placement, const std::set<WorkerLink>& links,
+                  const NodePredicate& is_reachable) {
+  std::map<uint32_t, size_t> link_counts;
+  return std::ranges::all_of(links, [&](WorkerLink link) {
+    return std::max(++link_counts[link.first], ++link_counts[link.second]) <=
+               kToleratedFailureCount &&
+           FindForwarder(placement, link, links, is_reachable);
+  });
+}
+
 }  // namespace
 
 void BrokenLinkDetector::RecordStatus(uint64_t incarnation, const proto::job::WorkerStatus& status,
@@ -49,6 +60,7 @@ void BrokenLinkDetector::RecordStatus(uint64_t incarnation, const proto::job::Wo
   }
   stalls.start_times = std::move(start_times);
   stalls.reported_at = now;
+  stalls.is_training = status.has_pass();
   if (stalls.start_times.empty() && stalls.ended_durations.empty()) stalls_.erase(incarnation);
 }
 
@@ -73,33 +85,31 @@ bool BrokenLinkDetector::IsExcluded(const proto::job::Node& node, TimePoint now)
 }
 
 void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
-                                          const std::function<bool(uint32_t)>& is_reachable,
-                                          Duration min_timeout, TimePoint now) {
-  // The node with the most broken links is excluded; of two, the one that does not answer.
-  std::map<std::string, int> scores;
-  std::map<std::string, std::set<std::string>> peers;  // The other ends of each node's links.
-  std::map<std::string, uint32_t> host_ids;
+                                          const NodePredicate& is_reachable, Duration min_timeout,
+                                          TimePoint now) {
+  broken_links_ = ListBrokenLinks(placement, std::move(broken_links_), is_reachable);
+  // Their stalls end when the workers have the placement with the detour.
+  const auto has_detour = [&](WorkerLink link) {
+    return broken_links_.contains(link) &&
+           FindForwarder(placement, link, broken_links_, is_reachable);
+  };
+  StalledLinks stalled_links;
   Duration longest_stall{};
+  bool is_training = true;
   recent_stall_ = recent_stall_ * kRetainedStallPerMille / 1000;
-  for (int index = 0; index < placement.nodes_size(); ++index) {
-    const proto::job::Node& node = placement.nodes(index);
-    const auto stalls = stalls_.find(node.incarnation());
+  for (uint32_t node = 0; std::cmp_less(node, placement.nodes_size()); ++node) {
+    const auto stalls = stalls_.find(GetNode(placement, node).incarnation());
     if (stalls == stalls_.end()) continue;
     const auto ended_durations = std::exchange(stalls->second.ended_durations, {});
-    if (!is_reachable(index)) continue;
+    if (!is_reachable(node)) continue;
     for (const auto& [peer, duration] : ended_durations) {
       if (is_reachable(peer)) recent_stall_ = std::max(recent_stall_, duration);
     }
     for (const auto& [peer, start_time] : stalls->second.start_times) {
-      if (!is_reachable(peer)) continue;
+      if (!is_reachable(peer) || has_detour(std::minmax(node, peer))) continue;
       longest_stall = std::max(longest_stall, stalls->second.reported_at - start_time);
-      const std::string& peer_name = GetNode(placement, peer).name();
-      scores[node.name()] += 2;
-      scores[peer_name] += 3;
-      peers[node.name()].insert(peer_name);
-      peers[peer_name].insert(node.name());
-      host_ids[node.name()] = node.host_id();
-      host_ids[peer_name] = GetNode(placement, peer).host_id();
+      is_training &= stalls->second.is_training;
+      stalled_links.emplace_back(node, peer);
     }
   }
   // On a congested network stalls come and go, so the timeout follows them
@@ -108,6 +118,37 @@ void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
       {min_timeout, kLinkTimeoutPerWorker * placement.nodes_size(), kStallMargin * recent_stall_});
   if (longest_stall <= std::min(timeout, kMaxLinkTimeout)) return;
   recent_stall_ = longest_stall;
+  std::set<WorkerLink> links = broken_links_;
+  for (const auto& [node, peer] : stalled_links) links.insert(std::minmax(node, peer));
+  if (is_training && AllowDetours(placement, links, is_reachable)) {
+    for (const WorkerLink& link : links) {
+      if (!broken_links_.insert(link).second) continue;
+      spdlog::warn("the link between {} and {} is broken and gets a detour",
+                   GetNode(placement, link.first).name(), GetNode(placement, link.second).name());
+    }
+    return;
+  }
+  std::ranges::copy(broken_links_, std::back_inserter(stalled_links));
+  ExcludeWorker(placement, is_reachable, stalled_links, now);
+}
+
+void BrokenLinkDetector::ExcludeWorker(const Placement& placement,
+                                       const NodePredicate& is_reachable, const StalledLinks& links,
+                                       TimePoint now) {
+  // The node with the most broken links is excluded; of two, the one that does not answer.
+  std::map<std::string, int> scores;
+  std::map<std::string, std::set<std::string>> peers;  // The other ends of each node's links.
+  std::map<std::string, uint32_t> host_ids;
+  for (const auto& [node_index, peer_index] : links) {
+    const proto::job::Node& node = GetNode(placement, node_index);
+    const proto::job::Node& peer = GetNode(placement, peer_index);
+    scores[node.name()] += 2;
+    scores[peer.name()] += 3;
+    peers[node.name()].insert(peer.name());
+    peers[peer.name()].insert(node.name());
+    host_ids[node.name()] = node.host_id();
+    host_ids[peer.name()] = peer.host_id();
+  }
   // The link of an excluded worker carries no traffic, but still counts against its other end.
   std::set<std::string> suspects;
   for (const auto& [name, exclusion] : exclusions_) {

@@ -1,13 +1,17 @@
-// Finds links that have stalled although both of their workers are alive, and excludes one end of
-// such a link from the job for a time.
+// Finds links that have stalled although both of their workers are alive. Such a link gets a
+// detour, since either end may be the faulty one. A worker is excluded from the job for a time once
+// its links show that it is faulty, or if no detour is possible.
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
+#include <set>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "base/event_loop.h"
+#include "coordinator/run/detours.h"
 #include "protocol/placement.h"
 
 namespace dsgd {
@@ -16,13 +20,17 @@ class BrokenLinkDetector {
  public:
   void RecordStatus(uint64_t incarnation, const proto::job::WorkerStatus& status, TimePoint now);
   void ForgetStatus(uint64_t incarnation) { stalls_.erase(incarnation); }
-  void ForgetStatuses() { stalls_.clear(); }
+  // Call it when an attempt starts.
+  void ForgetStatuses() {
+    stalls_.clear();
+    broken_links_.clear();
+  }
 
-  // Excludes at most one worker, for a link that has stalled for longer than `min_timeout`.
-  // `is_reachable` takes an index of placement.nodes. Call it every 100 ms.
-  void DetectBrokenLink(const Placement& placement,
-                        const std::function<bool(uint32_t)>& is_reachable, Duration min_timeout,
-                        TimePoint now);
+  // If a link has stalled for longer than `min_timeout`, adds the stalled links to GetBrokenLinks
+  // or excludes one worker. Call it every 100 ms.
+  void DetectBrokenLink(const Placement& placement, const NodePredicate& is_reachable,
+                        Duration min_timeout, TimePoint now);
+  const std::set<WorkerLink>& GetBrokenLinks() const { return broken_links_; }
 
   // Prolongs the current exclusions by `duration`. If a host has more of them than a job tolerates
   // failures, they then cover its other workers too.
@@ -35,7 +43,10 @@ class BrokenLinkDetector {
     TimePoint reported_at;                         // They may have ended since.
     std::map<uint32_t, TimePoint> start_times;     // By peer.
     std::map<uint32_t, Duration> ended_durations;  // Since the last DetectBrokenLink.
+    bool is_training = false;                      // The packets of ingest take no detours.
   };
+  // From the node that reports the stall to its peer.
+  using StalledLinks = std::vector<std::pair<uint32_t, uint32_t>>;
   struct Exclusion {
     TimePoint ends_at;
     Duration duration{};
@@ -43,6 +54,10 @@ class BrokenLinkDetector {
     uint32_t host_id = 0;  // Of the worker, if all of those links lead to other hosts.
   };
 
+  void ExcludeWorker(const Placement& placement, const NodePredicate& is_reachable,
+                     const StalledLinks& links, TimePoint now);
+
+  std::set<WorkerLink> broken_links_;
   std::map<uint64_t, Stalls> stalls_;  // By the incarnation that reported them.
   std::map<std::string, Exclusion> exclusions_;
   std::map<uint32_t, TimePoint> host_exclusion_ends_;  // By host id.

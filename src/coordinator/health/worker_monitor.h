@@ -50,6 +50,7 @@ class WorkerMonitor final : public WorkerView {
     return !needs_slow_workers_ && slow_incarnations_.contains(node.incarnation());
   }
   size_t CountSlowWorkers() const override { return slow_incarnations_.size(); }
+  std::set<WorkerLink> GetBrokenLinks() const override { return link_detector_.GetBrokenLinks(); }
   bool IsRefusing(const Node& node) const override {
     return membership_.IsAnnouncementRefused(node.address());
   }
@@ -72,8 +73,7 @@ class WorkerMonitor final : public WorkerView {
   // Makes slow workers, and those in a backoff period, healthy again.
   void ReinstateWorkers();
 
-  // Excludes, for a time, one end of a link that has stalled although both ends are alive.
-  // Call it every 100 ms.
+  // As BrokenLinkDetector::DetectBrokenLink.
   void DetectBrokenLinks(const Placement& placement);
   // As BrokenLinkDetector::ExtendExclusions, unless no worker is healthy.
   void ExtendLinkExclusions(Duration duration);

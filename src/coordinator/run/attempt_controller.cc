@@ -210,8 +210,11 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
     // Any three workers may be all holders of a column, so one failure may drop only one.
     cut_off_wait = outages_.AwaitCutOffWorkers(state.placement(), plan.next, now.time);
   }
-  plan.is_changed |= is_reassigned;
-  plan.removes_failed_member |= is_reassigned;
+  const bool is_rerouted = UpdateDetours(plan.next, workers_.GetBrokenLinks(), [&](uint32_t node) {
+    return workers_.GetHealth(GetNode(plan.next, node)) <= NodeHealth::kRetiring;
+  });
+  plan.is_changed |= is_reassigned || is_rerouted;
+  plan.removes_failed_member |= is_reassigned || is_rerouted;
   const bool has_unreachable_segment = !plan.unreachable_segments.empty();
   is_rebuilding_replicas_ =
       !has_unreachable_segment && (plan.is_changed || plan.has_unfinished_member);

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <vector>
 
 #include "base/event_loop.h"
+#include "coordinator/run/detours.h"
 #include "coordinator/run/placement_policy.h"
 #include "protocol/job.pb.h"
 
@@ -28,6 +30,8 @@ class WorkerView {
     for (const Node& node : placement.nodes()) health.push_back(GetHealth(node));
     return health;
   }
+  // Returns the links that have been found broken in this attempt, and need a detour.
+  virtual std::set<WorkerLink> GetBrokenLinks() const = 0;
   // Whether the node's host answers that no process listens at its address.
   virtual bool IsRefusing(const Node& node) const = 0;
   // Whether the node has no session, although another meta node may reach it.

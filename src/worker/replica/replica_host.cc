@@ -172,7 +172,10 @@ void ReplicaHost::DisconnectFormerPeers() {
   const std::vector<uint32_t> members = ListMemberNodes(*placement_);
   const bool is_member = std::ranges::binary_search(members, context_.replica.local_node);
   std::erase_if(contacted_nodes_, [&](uint32_t node) {
-    if (is_member && std::ranges::binary_search(members, node)) return false;
+    if (is_member && std::ranges::binary_search(members, node) &&
+        GetNextHop(*placement_, context_.replica.local_node, node) == node) {
+      return false;
+    }
     Disconnect(node);
     return true;
   });
@@ -192,6 +195,7 @@ void ReplicaHost::Receive(PeerBatch batch) {
   if (std::cmp_greater_equal(message.sender(), placement_->nodes_size())) {
     throw Error(ErrorCode::kCorruption, "message from unknown node {}", message.sender());
   }
+  if (message.has_final_receiver()) return Forward(std::move(batch));
   if (message.has_ratings_request() || message.has_ratings_reply()) return ReceiveRepair(batch);
   if (message.has_snapshot()) {
     InstallSnapshot(batch);
@@ -443,8 +447,31 @@ void ReplicaHost::SendAndConfirm(uint32_t node, Channel channel, PeerBatch batch
     if (on_delivered) context_.replica.loop.Post(std::move(on_delivered));
     return Receive(std::move(batch));
   }
-  contacted_nodes_.insert(node);
   batch.message.set_load(loads_.MeasureLocalLoad());
+  const uint32_t next_hop = GetNextHop(*placement_, context_.replica.local_node, node);
+  if (next_hop != node) {
+    batch.message.set_final_receiver(node);
+    batch.message.set_final_channel(static_cast<uint32_t>(channel));
+  }
+  Transmit(next_hop, channel, std::move(batch), std::move(on_delivered));
+}
+
+// A message from before a change of its detour is dropped (UpdateDetours).
+void ReplicaHost::Forward(PeerBatch batch) {
+  const uint32_t node = batch.message.final_receiver();
+  const auto channel = static_cast<Channel>(batch.message.final_channel());
+  if (GetNextHop(*placement_, batch.message.sender(), node) != context_.replica.local_node ||
+      std::ranges::count(kPeerChannels, channel) == 0) {
+    return;
+  }
+  batch.message.clear_final_receiver();
+  batch.message.clear_final_channel();
+  Transmit(node, channel, std::move(batch), {});
+}
+
+void ReplicaHost::Transmit(uint32_t node, Channel channel, PeerBatch batch,
+                           std::function<void()> on_delivered) {
+  contacted_nodes_.insert(node);
   context_.network.Send(GetNode(*placement_, node).address(), channel,
                         {batch.message.SerializeAsString(), std::move(batch.attachments)},
                         std::move(on_delivered));

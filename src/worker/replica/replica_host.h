@@ -100,6 +100,9 @@ class ReplicaHost {
   void Send(uint32_t node, Channel channel, PeerBatch batch);
   void SendAndConfirm(uint32_t node, Channel channel, PeerBatch batch,
                       std::function<void()> on_delivered);
+  void Forward(PeerBatch batch);
+  void Transmit(uint32_t node, Channel channel, PeerBatch batch,
+                std::function<void()> on_delivered);
   void Disconnect(uint32_t node);
 
   ReplicaHostContext context_;
