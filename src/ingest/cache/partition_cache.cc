@@ -84,9 +84,11 @@ void PartitionCache::KeepBlocks(std::vector<Buffer> blocks) {
   if (next_) std::ranges::move(blocks, std::back_inserter(next_->blocks));
 }
 
-void PartitionCache::KeepDictionary(SnapshotHeader header, std::vector<Buffer> item_chunks) {
+void PartitionCache::KeepDictionary(Snapshot without_blocks) {
   const std::lock_guard lock(next_mutex_);
-  if (next_) next_ = Snapshot{std::move(header), std::move(item_chunks), std::move(next_->blocks)};
+  if (!next_) return;
+  without_blocks.blocks = std::move(next_->blocks);
+  next_ = std::move(without_blocks);
 }
 
 void PartitionCache::DropSnapshot() {

@@ -37,7 +37,7 @@ class PartitionCache {
   // These are thread-safe, and build the next snapshot. Once it is dropped, they keep nothing.
   bool IsKeepingSnapshot();
   void KeepBlocks(std::vector<Buffer> blocks);
-  void KeepDictionary(SnapshotHeader header, std::vector<Buffer> item_chunks);
+  void KeepDictionary(Snapshot without_blocks);
   void DropSnapshot();
 
   // Sets the counts of partitions, and the snapshot if it fits beside the replicas until it is

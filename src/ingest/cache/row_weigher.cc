@@ -1,6 +1,8 @@
 #include "ingest/cache/row_weigher.h"
 
 #include <algorithm>
+#include <bit>
+#include <map>
 
 #include "model/objectives/objective.h"
 
@@ -12,6 +14,7 @@ RecordedRowWeigher::RecordedRowWeigher(const CachePlan& plan, const SnapshotHead
       is_refit_(options.refit),
       needs_weights_(GetTraits(options.objective).repeated_pairs != RepeatedPairs::kSum) {
   const RowFormat format(header);
+  std::map<ValueKind, uint64_t> row_counts = {{kTrainingSeries, 0}};  // By series.
   for (int index = 0; index < plan.partitions_size(); ++index) {
     const CachePlan::Partition& planned = plan.partitions(index);
     Partition& partition = partitions_.emplace_back();
@@ -25,6 +28,18 @@ RecordedRowWeigher::RecordedRowWeigher(const CachePlan& plan, const SnapshotHead
     partition.row_class = has_times
                               ? ClassifyRows(partition.series, format.partitions[index].first_time)
                               : RowClass{partition.series};
+    for (const auto& [key, cell] : header.partitions(index).facts().cells()) {
+      const RowClass row_class =
+          has_times ? ClassifyRows(partition.series, cell.first_time()) : partition.row_class;
+      if ((row_class.value_kind & ~kTermMask) == kTrainingSeries)
+        row_counts[row_class.weight.series] += cell.row_count();
+    }
+  }
+  plain_series_ =
+      std::ranges::max_element(row_counts, {}, [](auto& entry) { return entry.second; })->first;
+  for (const Partition& partition : partitions_) {
+    const double value = unit_sums_.emplace_back(GetRowSums(partition.row_class, 1)).value;
+    if (value > 0) min_unit_value_ = std::min(min_unit_value_, value);
   }
 }
 
@@ -40,33 +55,136 @@ RecordedRowWeigher::RowClass RecordedRowWeigher::ClassifyRows(ValueKind series,
   return result;
 }
 
-void RecordedRowWeigher::AppendLoggedRows(std::span<const RecordedRow> rows,
-                                          RowScratch<LoggedRow>& logged) const {
-  LoggedRow* output = logged.Reserve(2 * rows.size() + 1);
-  const uint32_t undecayed_mask = is_refit_ ? 0 : 1;  // The bit of a held-out pair.
+[[gnu::always_inline]] inline std::optional<RecordedRowWeigher::RowClass>
+RecordedRowWeigher::ClassifyRow(const PairRows& pairs, size_t row) const {
+  const Partition& partition = partitions_[pairs.partitions[row]];
+  if (!pairs.has_details) return partition.row_class;
+  if ((partition.series & kRatingSeries) != 0 && pairs.values[row] == 0) return std::nullopt;
+  return partition.has_several_times ? ClassifyRows(partition.series, pairs.times[row])
+                                     : partition.row_class;
+}
+
+RecordedRowWeigher::RowSums RecordedRowWeigher::GetRowSums(const std::optional<RowClass>& row_class,
+                                                           float value) const {
+  if (!row_class) return {0, RowSums::kOtherRow};
+  const ValueKind kind = row_class->value_kind | row_class->weight.series;
+  const uint64_t counts = row_class->is_newest ? RowSums::kNewestRow : 0;
+  if ((kind & ~kTermMask) != plain_series_) return {0, counts + RowSums::kOtherRow};
+  return {row_class->weight.Apply(value),
+          counts + ((kind & kTermMask) != kRecentRow ? RowSums::kOldRow : 0)};
+}
+
+[[gnu::always_inline]] inline bool RecordedRowWeigher::AppendPairRows(const PairRows& pairs,
+                                                                      size_t pair,
+                                                                      LoggedRow*& output) const {
+  const uint32_t item = pairs.items[pair];
+  const bool is_undecayed = !is_refit_ && item % 2 != 0;  // It is held out.
   bool has_newest_row = false;
-  for (const RecordedRow& row : rows) {
-    const Partition& partition = partitions_[row.partition];
-    if ((partition.series & kRatingSeries) != 0 && row.value == 0) {
-      *output++ = {row.item, 0, kNeutralSeries};
+  for (size_t row = pairs.offsets[pair], end = pairs.offsets[pair + 1]; row < end; ++row) {
+    const std::optional<RowClass> row_class = ClassifyRow(pairs, row);
+    if (!row_class) {
+      *output++ = {item, 0, kNeutralSeries};
       continue;
     }
-    const RowClass row_class = partition.has_several_times
-                                   ? ClassifyRows(partition.series, row.time)
-                                   : partition.row_class;
-    has_newest_row |= row_class.is_newest;
-    const RowDecay::Weight weight =
-        (row.item & undecayed_mask) != 0 ? RowDecay::Weight{0, 1} : row_class.weight;
-    const ValueKind value_kind = row_class.value_kind | weight.series;
-    if (needs_weights_ && row_class.is_decayed) {
-      *output++ = {row.item, weight.Apply(row.value), value_kind | kValueSum};
-      *output++ = {row.item, weight.Apply(1), value_kind | kWeightSum};
+    has_newest_row |= row_class->is_newest;
+    const RowDecay::Weight weight = is_undecayed ? RowDecay::Weight{0, 1} : row_class->weight;
+    const ValueKind value_kind = row_class->value_kind | weight.series;
+    const float value = weight.Apply(pairs.has_details ? pairs.values[row] : 1);
+    if (needs_weights_ && row_class->is_decayed) {
+      *output++ = {item, value, value_kind | kValueSum};
+      *output++ = {item, weight.Apply(1), value_kind | kWeightSum};
     } else {
-      *output++ = {row.item, weight.Apply(row.value), value_kind};
+      *output++ = {item, value, value_kind};
     }
   }
+  return has_newest_row;
+}
+
+void RecordedRowWeigher::AppendLoggedRows(const PairRows& pairs,
+                                          RowScratch<LoggedRow>& logged) const {
+  LoggedRow* output = logged.Reserve(2 * pairs.GetRowCount() + 1);
+  bool has_newest_row = false;
+  for (size_t pair = 0; pair < pairs.pair_count; ++pair)
+    has_newest_row |= AppendPairRows(pairs, pair, output);
   if (has_newest_row) *output++ = {0, 0, kNewestSeries};
   logged.Commit(output);
+}
+
+// Every value is a multiple of 2^-24 of the smallest one's power of two, and a double has 53 bits.
+bool RecordedRowWeigher::ComputePrefixSums(const PairRows& pairs) {
+  const size_t row_count = pairs.GetRowCount();
+  RowSums* const prefix_sums = prefix_sums_.data();
+  RowSums sums;
+  if (!pairs.has_details) {
+    const RowSums* const unit_sums = unit_sums_.data();
+    const uint16_t* const partitions = pairs.partitions.data();
+    for (size_t row = 0; row < row_count; ++row) {
+      const RowSums& added = unit_sums[partitions[row]];
+      sums = prefix_sums[row + 1] = {sums.value + added.value, sums.counts + added.counts};
+    }
+    return sums.value < min_unit_value_ * 0x1p29;
+  }
+  double min_magnitude = HUGE_VAL;
+  double magnitude_sum = 0;
+  for (size_t row = 0; row < row_count; ++row) {
+    const RowSums added = GetRowSums(ClassifyRow(pairs, row), pairs.values[row]);
+    sums = prefix_sums[row + 1] = {sums.value + added.value, sums.counts + added.counts};
+    magnitude_sum += std::abs(added.value);
+    min_magnitude = std::min(min_magnitude, added.value == 0 ? HUGE_VAL : std::abs(added.value));
+  }
+  return magnitude_sum < min_magnitude * 0x1p29;
+}
+
+PlainPairs RecordedRowWeigher::SumPlainPairs(const PairRows& pairs,
+                                             RowScratch<LoggedRow>& other_rows) {
+  const size_t row_count = pairs.GetRowCount();
+  if (prefix_sums_.size() <= row_count) {
+    prefix_sums_.resize(row_count + 1);
+    plain_pairs_.resize(row_count);
+    plain_indices_.resize(row_count);
+    other_indices_.resize(row_count + 1);
+  }
+  if (!ComputePrefixSums(pairs)) {
+    AppendLoggedRows(pairs, other_rows);
+    return {};
+  }
+  const RowSums* const prefix_sums = prefix_sums_.data();
+  const uint32_t* const offsets = pairs.offsets.data();
+  const uint32_t* const items = pairs.items.data();
+  PlainPair* const plain_pairs = plain_pairs_.data();
+  uint32_t* const plain_indices = plain_indices_.data();
+  uint32_t* const other_indices = other_indices_.data();
+  size_t plain_count = 0;
+  size_t other_count = 0;
+  // The bits of magnitudes are ordered like their values.
+  uint64_t largest_bits = 0;
+  size_t largest = 0;
+  RowSums first;
+  for (uint32_t pair = 0, pair_count = pairs.pair_count; pair < pair_count; ++pair) {
+    const RowSums end = prefix_sums[offsets[pair + 1]];
+    const double sum = end.value - first.value;
+    const uint64_t counts = end.counts - first.counts;
+    first = end;
+    const uint64_t is_other =
+        (static_cast<uint32_t>(counts) >= RowSums::kOtherRow ? 1 : 0) | items[pair] % 2;
+    plain_pairs[plain_count] = {sum, items[pair], static_cast<uint16_t>(counts) != 0};
+    plain_indices[plain_count] = other_indices[other_count] = pair;
+    const uint64_t bits = std::bit_cast<uint64_t>(std::abs(sum)) & (is_other - 1);
+    largest = bits > largest_bits ? plain_count : largest;
+    largest_bits = std::max(largest_bits, bits);
+    plain_count += 1 - is_other;
+    other_count += is_other;
+  }
+  if (plain_count > 0) {
+    other_indices[other_count++] = plain_indices[largest];
+    plain_pairs[largest] = plain_pairs[--plain_count];
+  }
+  LoggedRow* output = other_rows.Reserve(row_count + 1);
+  for (const uint32_t pair : std::span(other_indices, other_count))
+    AppendPairRows(pairs, pair, output);
+  if (first.counts >= RowSums::kNewestRow) *output++ = {0, 0, kNewestSeries};
+  other_rows.Commit(output);
+  return {plain_series_, {plain_pairs, plain_count}};
 }
 
 }  // namespace dsgd::shuffle

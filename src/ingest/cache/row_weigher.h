@@ -1,26 +1,31 @@
 // Applies a job's half-life, validation time and other rules to recorded rows.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "ingest/cache/snapshot.h"
+#include "ingest/shuffle/plain_pairs.h"
 #include "ingest/shuffle/row_decay.h"
 #include "model/options.h"
 
 namespace dsgd::shuffle {
 
-// Thread-safe.
+// Each thread needs its own copy.
 class RecordedRowWeigher {
  public:
   // `header` has the partitions of `plan`.
   RecordedRowWeigher(const CachePlan& plan, const SnapshotHeader& header, const PairRules& rules,
                      const TrainingOptions& options);
 
-  // Appends what a RatingSender makes of one user's `rows` if they are not recorded.
-  void AppendLoggedRows(std::span<const RecordedRow> rows, RowScratch<LoggedRow>& logged) const;
+  // Appends what a RatingSender makes of one user's rows if they are not recorded.
+  void AppendLoggedRows(const PairRows& pairs, RowScratch<LoggedRow>& logged) const;
+  // For all rows of a user and an objective that sums. It has the effect of AppendLoggedRows and
+  // then PlainPairSummer::SumRows, and appends only the other rows.
+  PlainPairs SumPlainPairs(const PairRows& pairs, RowScratch<LoggedRow>& other_rows);
 
  private:
   // What the rows of one partition and time have in common.
@@ -36,12 +41,38 @@ class RecordedRowWeigher {
     RowClass row_class;  // Otherwise that of all its rows.
   };
 
-  RowClass ClassifyRows(ValueKind series, RowTime time) const;
+  // The sums over some rows. The fields of `counts` have 16 bits each.
+  struct RowSums {
+    static constexpr uint64_t kOldRow = 1;
+    static constexpr uint64_t kOtherRow = 1
+                                          << 16;  // It is not in plain_series_, and adds no value.
+    static constexpr uint64_t kNewestRow = uint64_t{1} << 32;
 
-  const PairRules rules_;
-  const bool is_refit_;
-  const bool needs_weights_;
+    double value = 0;
+    uint64_t counts = 0;
+  };
+
+  RowClass ClassifyRows(ValueKind series, RowTime time) const;
+  // Returns nothing for a neutral rating.
+  std::optional<RowClass> ClassifyRow(const PairRows& pairs, size_t row) const;
+  RowSums GetRowSums(const std::optional<RowClass>& row_class, float value) const;
+  // Returns whether one of the pair's rows is of PairRules::newest_since.
+  bool AppendPairRows(const PairRows& pairs, size_t pair, LoggedRow*& output) const;
+  // Sets prefix_sums_, and returns whether all its values are exact.
+  bool ComputePrefixSums(const PairRows& pairs);
+
+  PairRules rules_;
+  bool is_refit_;
+  bool needs_weights_;
   std::vector<Partition> partitions_;
+  ValueKind plain_series_ = kTrainingSeries;  // The training series with the most rows.
+  std::vector<RowSums> unit_sums_;            // By partition, of a row without details.
+  double min_unit_value_ = HUGE_VAL;          // The smallest one of those that is not 0.
+
+  GuardedVector<RowSums> prefix_sums_;  // By row, of all earlier ones.
+  GuardedVector<PlainPair> plain_pairs_;
+  GuardedVector<uint32_t> plain_indices_;  // Like plain_pairs_, in the PairRows.
+  GuardedVector<uint32_t> other_indices_;
 };
 
 }  // namespace dsgd::shuffle

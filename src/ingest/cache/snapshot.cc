@@ -18,16 +18,81 @@ constexpr size_t kBlockBytes = size_t{4} << 20;
 
 uint32_t GetByteWidth(uint64_t max_value) { return (std::bit_width(max_value) + 7U) / 8; }
 
-// A snapshot is optional, so it is dropped under memory pressure instead of failing the job.
-Buffer CopyWithPadding(std::string_view bytes) {
-  Buffer buffer = Buffer::Allocate(bytes.size() + kPaddingBytes);
-  std::fill_n(std::ranges::copy(bytes, buffer.AsMutableSpan<char>().data()).out, kPaddingBytes, 0);
-  return buffer;
+struct BlockHeader {
+  HashRange users;
+  uint64_t end_offset = 0;  // Of the records.
+};
+
+BlockHeader ReadBlockHeader(const Buffer& block) {
+  BlockHeader header;
+  std::memcpy(&header, block.Slice(0, sizeof(header)).data(), sizeof(header));
+  RequireValid(header.end_offset >= sizeof(header) && header.end_offset <= block.size() &&
+                   block.size() - header.end_offset >= kPaddingBytes,
+               kSnapshotSubject, "block size");
+  return header;
 }
 
-std::string_view RemovePadding(const Buffer& buffer) {
-  RequireValid(buffer.size() >= kPaddingBytes, kSnapshotSubject, "buffer size");
-  return buffer.AsText().substr(0, buffer.size() - kPaddingBytes);
+// Writes the partitions of the kept rows, and the end of each pair among them. Returns the number
+// of pairs.
+template <typename Tag>
+size_t DecodeTags(std::string_view tags, std::span<const uint16_t> partitions, PairRows& pairs) {
+  uint16_t* const output = pairs.partitions.data();
+  uint32_t* end = pairs.offsets.data() + 1;
+  uint32_t row_count = 0;
+  Tag tag = 0;
+  for (size_t offset = 0; offset < tags.size(); offset += sizeof(Tag)) {
+    std::memcpy(&tag, &tags[offset], sizeof(Tag));
+    if (tag / 2U >= partitions.size()) [[unlikely]] {
+      RequireValid(false, kSnapshotSubject, "partition");
+    }
+    const uint16_t partition = partitions[tag / 2];
+    output[row_count] = partition;
+    row_count += partition != BlockReader::kDroppedPartition ? 1 : 0;
+    *end = row_count;
+    end += tag % 2;
+  }
+  RequireValid(tag % 2 != 0, kSnapshotSubject, "last tag");
+  return end - (pairs.offsets.data() + 1);
+}
+
+void DecodeDetails(std::string_view tags, std::string_view details, const RowFormat& format,
+                   std::span<const uint16_t> partitions, PairRows& pairs) {
+  const char* input = details.data();
+  const char* const end = input + details.size();
+  size_t row = 0;
+  for (size_t offset = 0; offset < tags.size(); offset += format.tag_bytes) {
+    const size_t index = LoadInteger(&tags[offset], format.tag_bytes) / 2;
+    const RowFormat::Partition& partition = format.partitions[index];
+    if (input + partition.time_bytes + partition.value_bytes > end) [[unlikely]] {
+      RequireValid(false, kSnapshotSubject, "record size");
+    }
+    pairs.times[row] =
+        static_cast<RowTime>(static_cast<uint64_t>(partition.first_time) +
+                             LoadInteger(input, partition.time_bytes) * partition.time_unit);
+    input += partition.time_bytes;
+    float value = 1;
+    if (partition.value_bytes > 0) {
+      const auto bits = static_cast<uint32_t>(LoadInteger(input, partition.value_bytes));
+      input += partition.value_bytes;
+      value = partition.value_bytes == 1 ? static_cast<float>(bits) : std::bit_cast<float>(bits);
+      RequireValid(std::isfinite(value), kSnapshotSubject, "value");
+    }
+    pairs.values[row] = value;
+    row += partitions[index] != BlockReader::kDroppedPartition ? 1 : 0;
+  }
+}
+
+template <typename Tag>
+char* WriteTags(const PairRows& pairs, char* output) {
+  const uint16_t* const partitions = pairs.partitions.data();
+  const size_t row_count = pairs.GetRowCount();
+  for (size_t row = 0; row < row_count; ++row) {
+    const auto tag = static_cast<Tag>(partitions[row] * 2);
+    std::memcpy(output + row * sizeof(Tag), &tag, sizeof(Tag));
+  }
+  for (const uint32_t end : std::span(pairs.offsets).subspan(1, pairs.pair_count))
+    output[(end - 1) * sizeof(Tag)] |= 1;
+  return output + row_count * sizeof(Tag);
 }
 
 RowFormat::Partition GetPartitionFormat(const RowFacts& facts) {
@@ -50,12 +115,12 @@ RowFormat::Partition GetPartitionFormat(const RowFacts& facts) {
 }  // namespace
 
 Snapshot Snapshot::Decode(std::vector<Buffer> buffers) {
-  RequireValid(!buffers.empty(), kSnapshotSubject, "buffer count");
-  Snapshot snapshot = {ParseProto<SnapshotHeader>(buffers[0].AsText())};
-  RequireValid(snapshot.header.item_chunk_count() < buffers.size(), kSnapshotSubject,
+  RequireValid(buffers.size() >= 2, kSnapshotSubject, "buffer count");
+  Snapshot snapshot = {ParseProto<SnapshotHeader>(buffers[0].AsText()), buffers[1]};
+  RequireValid(snapshot.header.item_chunk_count() <= buffers.size() - 2, kSnapshotSubject,
                "chunk count");
-  const auto first_block = buffers.begin() + 1 + snapshot.header.item_chunk_count();
-  snapshot.item_chunks.assign(buffers.begin() + 1, first_block);
+  const auto first_block = buffers.begin() + 2 + snapshot.header.item_chunk_count();
+  snapshot.item_chunks.assign(buffers.begin() + 2, first_block);
   snapshot.blocks.assign(first_block, buffers.end());
   return snapshot;
 }
@@ -63,10 +128,22 @@ Snapshot Snapshot::Decode(std::vector<Buffer> buffers) {
 std::vector<Buffer> Snapshot::Encode() const {
   SnapshotHeader counted_header = header;
   counted_header.set_item_chunk_count(item_chunks.size());
-  std::vector<Buffer> buffers = {Buffer::CopyFrom(counted_header.SerializeAsString())};
+  std::vector<Buffer> buffers = {Buffer::CopyFrom(counted_header.SerializeAsString()), used_items};
   buffers.insert(buffers.end(), item_chunks.begin(), item_chunks.end());
   buffers.insert(buffers.end(), blocks.begin(), blocks.end());
   return buffers;
+}
+
+ItemSet Snapshot::DecodeUsedItems() const {
+  RequireValid(used_items.size() == (header.item_index_limit() / 64 + 1) * sizeof(uint64_t),
+               kSnapshotSubject, "size of the set of items");
+  ItemSet items(header.item_index_limit());
+  std::memcpy(items.GetWords().data(), used_items.data(), used_items.size());
+  return items;
+}
+
+Buffer EncodeItemSet(const ItemSet& items) {
+  return Buffer::CopyFrom(items.GetWords().data(), items.GetWords().size_bytes());
 }
 
 uint64_t CountBytes(std::span<const Buffer> buffers) {
@@ -82,117 +159,85 @@ RowFormat::RowFormat(const SnapshotHeader& header)
   RequireValid(item_index_limit <= 1U << 30, kSnapshotSubject, "item count");
   RequireValid(std::cmp_less_equal(header.partitions_size(), kMaxPartitionCount), kSnapshotSubject,
                "partition count");
-  for (const SnapshotHeader::Partition& partition : header.partitions())
-    partitions.push_back(GetPartitionFormat(partition.facts()));
-}
-
-void ItemChunkWriter::AddItem(uint32_t index, const IdView& id) {
-  if (bytes_.size() == 0) bytes_.AppendUint32(next_index_ = index);
-  bytes_.AppendCountedId(id, index - next_index_);
-  next_index_ = index + 1;
-}
-
-std::optional<Buffer> ItemChunkWriter::Finish() {
-  if (bytes_.size() == 0) return std::nullopt;
-  return CopyWithPadding(bytes_.GetBytes());
-}
-
-std::vector<HashedId> DecodeItemChunk(const Buffer& chunk, uint32_t index_limit) {
-  ByteReader reader(RemovePadding(chunk));
-  std::vector<HashedId> items;
-  for (uint64_t index = reader.ReadUint32(); !reader.IsAtEnd(); ++index) {
-    const auto [id, gap] = reader.ReadCountedId();
-    index += std::min<uint64_t>(gap, index_limit);
-    RequireValid(index < index_limit && id.text.size() <= kMaxIdBytes, kSnapshotSubject, "item");
-    items.push_back(HashedId::Create(id, 0, index));
+  for (const SnapshotHeader::Partition& partition : header.partitions()) {
+    const Partition& added = partitions.emplace_back(GetPartitionFormat(partition.facts()));
+    has_details |= added.time_bytes + added.value_bytes > 0;
   }
-  return items;
 }
 
-void BlockWriter::GroupRows(std::span<const RecordedRow> rows) {
-  offsets_.assign(rows.size(), 0);
-  if (row_pairs_.size() < rows.size()) {
-    row_pairs_.resize(rows.size());
-    sorted_rows_.resize(rows.size() + 1);
-  }
-  uint32_t* const offsets = offsets_.data();
-  uint32_t* row_pair = row_pairs_.data();
-  const uint32_t pair_count = index_.IndexRows(rows, [&](const RecordedRow& row, uint32_t pair) {
-    items_.PrefetchWord(row.item / 2);
-    *row_pair++ = pair;
-    ++offsets[pair];
-  });
-  std::exclusive_scan(offsets, offsets + pair_count, offsets, 0U);
-  RecordedRow* const sorted_rows = sorted_rows_.data();
-  row_pair = row_pairs_.data();
-  for (const RecordedRow& row : rows) sorted_rows[offsets[*row_pair++]++] = row;
-  sorted_rows[rows.size()].item = UINT32_MAX;
+size_t BlockWriter::CountDetailBytes(const PairRows& pairs) const {
+  size_t byte_count = 0;
+  for (const uint16_t index : std::span(pairs.partitions).first(pairs.GetRowCount()))
+    byte_count += format_.partitions[index].time_bytes + format_.partitions[index].value_bytes;
+  return byte_count;
 }
 
-void BlockWriter::AddUser(const IdView& user, uint64_t hash, std::span<const RecordedRow> rows) {
-  constexpr size_t kMaxRowBytes = 4 + 2 + sizeof(RowTime) + sizeof(float);
-  GroupRows(rows);
-  pair_bytes_.Clear();
-  char* output = pair_bytes_.Reserve(rows.size() * kMaxRowBytes);
-  const uint32_t item_bytes = format_.item_bytes;
-  const uint32_t tag_bytes = format_.tag_bytes;
-  const RowFormat::Partition* const partitions = format_.partitions.data();
-  const RecordedRow* const sorted_rows = sorted_rows_.data();
-  uint32_t is_first = 1;
-  for (size_t index = 0; index < rows.size(); ++index) {
-    const RecordedRow row = sorted_rows[index];
-    const uint32_t is_last = sorted_rows[index + 1].item != row.item ? 1 : 0;
-    items_.Insert(row.item / 2);
-    WriteInteger(output, row.item, item_bytes & (0 - std::exchange(is_first, is_last)));
-    WriteInteger(output, row.partition * 2 + is_last, tag_bytes);
-    const RowFormat::Partition& partition = partitions[row.partition];
+char* BlockWriter::WriteDetails(const PairRows& pairs, char* output) const {
+  for (size_t row = 0, row_count = pairs.GetRowCount(); row < row_count; ++row) {
+    const RowFormat::Partition& partition = format_.partitions[pairs.partitions[row]];
     if (partition.time_bytes > 0) {
       const uint64_t distance =
-          static_cast<uint64_t>(row.time) - static_cast<uint64_t>(partition.first_time);
+          static_cast<uint64_t>(pairs.times[row]) - static_cast<uint64_t>(partition.first_time);
       WriteInteger(output, distance / partition.time_unit, partition.time_bytes);
     }
-    if (partition.value_bytes > 0) {
-      WriteInteger(output,
-                   partition.value_bytes == 1
-                       ? static_cast<uint32_t>(std::clamp(row.value, 0.F, 255.F))
-                       : std::bit_cast<uint32_t>(row.value),
-                   partition.value_bytes);
-    }
+    const float value = pairs.values[row];
+    WriteInteger(output,
+                 partition.value_bytes == 1 ? static_cast<uint32_t>(std::clamp(value, 0.F, 255.F))
+                                            : std::bit_cast<uint32_t>(value),
+                 partition.value_bytes);
   }
-  pair_bytes_.Commit(output);
-  if (bytes_.size() == 0) {
-    users_.first = hash;
-    bytes_.AppendBytes(std::string(sizeof(users_), 0));
-  }
-  users_.last = hash;
-  bytes_.AppendCountedId(user, pair_bytes_.size());
-  bytes_.AppendBytes(pair_bytes_.GetBytes());
-  if (bytes_.size() >= kBlockBytes) EndBlock();
+  return output;
 }
 
-void BlockWriter::EndBlock() {
-  if (bytes_.size() == 0) return;
-  std::memcpy(blocks_.emplace_back(CopyWithPadding(bytes_.GetBytes())).mutable_data(), &users_,
-              sizeof(users_));
+void BlockWriter::AddRecord(const IdView& user, uint64_t hash, const PairRows& pairs) {
+  const uint32_t item_bytes = format_.item_bytes;
+  const size_t pair_bytes = sizeof(uint32_t) + pairs.pair_count * item_bytes +
+                            pairs.GetRowCount() * format_.tag_bytes +
+                            (format_.has_details ? CountDetailBytes(pairs) : 0);
+  const size_t record_bytes = GetCountedIdBytes(user, pair_bytes) + pair_bytes;
+  if (bytes_.size() + record_bytes + kPaddingBytes > kBlockBytes) EndBlock(kBlockBytes);
+  if (bytes_.size() == 0) {
+    users_.first = hash;
+    bytes_.AppendBytes(std::string(sizeof(BlockHeader), 0));
+  }
+  users_.last = hash;
+  char* output = bytes_.Reserve(record_bytes);
+  WriteCountedId(output, user, pair_bytes);
+  WriteInteger(output, pairs.GetRowCount() << 16 | pairs.pair_count, sizeof(uint32_t));
+  uint64_t* const item_words = items_.GetWords().data();
+  for (const uint32_t item : std::span(pairs.items).first(pairs.pair_count)) {
+    WriteInteger(output, item, item_bytes);
+    item_words[item / 128] |= uint64_t{1} << item / 2 % 64;
+  }
+  output = format_.tag_bytes == 1 ? WriteTags<uint8_t>(pairs, output)
+                                  : WriteTags<uint16_t>(pairs, output);
+  bytes_.Commit(format_.has_details ? WriteDetails(pairs, output) : output);
+}
+
+// A full block has whole huge pages, which it can take from the blocks that have been read. A
+// snapshot is optional, so it is dropped under memory pressure instead of failing the job.
+void BlockWriter::EndBlock(size_t block_bytes) {
+  const std::span<char> block =
+      blocks_.emplace_back(Buffer::Allocate(block_bytes)).AsMutableSpan<char>();
+  std::fill(std::ranges::copy(bytes_.GetBytes(), block.begin()).out, block.end(), 0);
+  const BlockHeader header = {users_, bytes_.size()};
+  std::memcpy(block.data(), &header, sizeof(header));
   bytes_.Clear();
 }
 
 std::vector<Buffer> BlockWriter::Finish() {
-  EndBlock();
+  if (bytes_.size() > 0) EndBlock(bytes_.size() + kPaddingBytes);
   return std::move(blocks_);
 }
 
-HashRange GetBlockUsers(const Buffer& block) {
-  ByteReader reader(ByteReader(RemovePadding(block)).ReadBytes(sizeof(HashRange)));
-  const uint64_t first = reader.ReadInteger(sizeof(uint64_t));
-  return {first, reader.ReadInteger(sizeof(uint64_t))};
+HashRange GetBlockUsers(const Buffer& block) { return ReadBlockHeader(block).users; }
+
+BlockReader::BlockReader(const Buffer& block)
+    : reader_(block.AsText().substr(0, ReadBlockHeader(block).end_offset)) {
+  reader_.ReadBytes(sizeof(BlockHeader));
 }
 
-BlockReader::BlockReader(const Buffer& block) : reader_(RemovePadding(block)) {
-  reader_.ReadBytes(sizeof(HashRange));
-}
-
-bool BlockReader::ReadUser() {
+bool BlockReader::ReadRecord() {
   if (reader_.IsAtEnd()) return false;
   const auto [user, byte_count] = reader_.ReadCountedId();
   RequireValid(byte_count <= INT64_MAX && user.text.size() <= kMaxIdBytes, kSnapshotSubject,
@@ -202,45 +247,38 @@ bool BlockReader::ReadUser() {
   return true;
 }
 
-void BlockReader::AppendUserRows(const RowFormat& format, RecordedRows& rows) const {
-  RecordedRow* output = rows.Reserve(pairs_.size());
-  const char* input = pairs_.data();
-  const char* const end = input + pairs_.size();
-  const uint32_t item_bytes = format.item_bytes;
-  const uint32_t tag_bytes = format.tag_bytes;
-  const std::span<const RowFormat::Partition> partitions = format.partitions;
-  uint32_t item = 0;
+void BlockReader::DecodePairs(const RowFormat& format, std::span<const uint16_t> partitions,
+                              PairRows& pairs) const {
+  ByteReader reader(pairs_);
+  const uint32_t counts = reader.ReadUint32();
+  const size_t pair_count = counts % (1 << 16);
+  const size_t row_count = counts >> 16;
+  const size_t item_bytes = format.item_bytes;
+  const char* const input = reader.ReadBytes(pair_count * item_bytes).data();
+  const std::string_view tags = reader.ReadBytes(row_count * format.tag_bytes);
+  pairs.Reserve(row_count);
+  RequireValid(
+      row_count <= 2 * kRowsPerRecord &&
+          pair_count == (format.tag_bytes == 1 ? DecodeTags<uint8_t>(tags, partitions, pairs)
+                                               : DecodeTags<uint16_t>(tags, partitions, pairs)),
+      kSnapshotSubject, "pair count");
+  if (pairs.has_details) DecodeDetails(tags, reader.GetRemainingBytes(), format, partitions, pairs);
+  // This drops the pairs without rows.
+  uint32_t* const items = pairs.items.data();
+  uint32_t* const ends = pairs.offsets.data() + 1;
+  const uint64_t item_mask = (uint64_t{1} << 8 * item_bytes) - 1;
   uint32_t max_item = 0;
-  uint32_t first_mask = UINT32_MAX;  // It selects without a branch.
-  while (input < end) {
-    item =
-        (static_cast<uint32_t>(LoadInteger(input, item_bytes)) & first_mask) | (item & ~first_mask);
-    input += item_bytes & first_mask;
+  size_t kept_count = 0;
+  for (uint32_t pair = 0, previous_end = 0; pair < pair_count; ++pair) {
+    const auto item = static_cast<uint32_t>(LoadInteger(input + pair * item_bytes, 8) & item_mask);
+    const uint32_t end = ends[pair];
     max_item = std::max(max_item, item);
-    const auto tag = static_cast<uint32_t>(LoadInteger(input, tag_bytes));
-    input += tag_bytes;
-    first_mask = 0 - (tag & 1);
-    RequireValid(tag / 2 < partitions.size(), kSnapshotSubject, "partition");
-    const RowFormat::Partition& partition = partitions[tag / 2];
-    RecordedRow row = {item, 1, partition.first_time, tag / 2};
-    if (partition.time_bytes > 0) {
-      row.time =
-          static_cast<RowTime>(static_cast<uint64_t>(row.time) +
-                               LoadInteger(input, partition.time_bytes) * partition.time_unit);
-      input += partition.time_bytes;
-    }
-    if (partition.value_bytes > 0) {
-      const auto bits = static_cast<uint32_t>(LoadInteger(input, partition.value_bytes));
-      input += partition.value_bytes;
-      row.value =
-          partition.value_bytes == 1 ? static_cast<float>(bits) : std::bit_cast<float>(bits);
-      RequireValid(std::isfinite(row.value), kSnapshotSubject, "value");
-    }
-    *output++ = row;
+    items[kept_count] = item;
+    ends[kept_count] = end;
+    kept_count += std::exchange(previous_end, end) != end ? 1 : 0;
   }
-  RequireValid(input == end && first_mask != 0 && max_item / 2 < format.item_index_limit,
-               kSnapshotSubject, "pair");
-  rows.Commit(output);
+  RequireValid(max_item / 2 < format.item_index_limit, kSnapshotSubject, "item");
+  pairs.pair_count = kept_count;
 }
 
 }  // namespace dsgd::shuffle

@@ -6,18 +6,24 @@
 #include <string_view>
 #include <utility>
 
+#include "model/objectives/objective.h"
+
 namespace dsgd::shuffle {
 namespace {
 
-constexpr uint32_t kItemsPerChunk = 1 << 15;
-
-// Passes one user's rows on in slices, so that memory follows the pairs of a user with very many
+// Passes one user's rows on by record, so that memory follows the pairs of a user with very many
 // rows, such as a guest id.
-class UserSlicer {
+class UserMerger {
  public:
-  // `writer` may be null. It and `weigher` must outlive this object.
-  UserSlicer(const RecordedRowWeigher& weigher, BlockWriter* writer, Objective objective)
-      : weigher_(weigher), writer_(writer), merger_(objective) {}
+  // `writer` may be null. It and `received_items` must outlive this object.
+  UserMerger(RecordedRowWeigher weigher, const RowFormat& format, BlockWriter* writer,
+             const ItemMap& received_items, Objective objective)
+      : weigher_(std::move(weigher)),
+        writer_(writer),
+        received_items_(received_items),
+        sums_values_(GetTraits(objective).repeated_pairs == RepeatedPairs::kSum),
+        merger_(objective),
+        pairs_{.has_details = format.has_details} {}
 
   void StartUser(uint64_t hash, const IdView& id) {
     text_ = id.text;
@@ -28,33 +34,48 @@ class UserSlicer {
   const std::pair<uint64_t, IdView>& GetUser() const { return user_; }
 
   void AddLoggedRows(std::span<const LoggedRow> rows) {
-    logged_.Commit(std::ranges::copy(rows, logged_.Reserve(rows.size())).out);
+    const std::span copies(logged_.Reserve(rows.size()), rows.size());
+    logged_.Commit(std::ranges::copy(rows, copies.data()).out);
+    received_items_.Translate(copies, &LoggedRow::item);
   }
-  // Returns the rows to append a run or a record to.
-  RecordedRows& GetSlice() {
-    if (slice_.GetRows().size() < kRowsPerSlice) return slice_;
-    EndSlice();
-    if (logged_.GetRows().size() > 2 * compacted_count_) CompactLoggedRows();
-    return slice_;
+  // Returns the pairs to decode a cached record into.
+  PairRows& StartRecord() {
+    if (pairs_.pair_count > 0) FlushRecord();
+    return pairs_;
   }
-  // The result is valid until the next user starts.
-  std::span<const LoggedRow> FinishUser() {
-    EndSlice();
-    return logged_.GetRows();
+  // Returns the rows to append a received run to.
+  RecordedRows& GetReceivedRows() {
+    if (pairs_.GetRowCount() + received_.GetRows().size() >= kRowsPerRecord) FlushRecord();
+    return received_;
+  }
+
+  void FinishUser(const UserConsumer& add_user) {
+    WriteRecord();
+    std::optional<PlainPairs> plain_pairs;
+    if (sums_values_ && logged_.GetRows().empty()) {
+      plain_pairs = weigher_.SumPlainPairs(pairs_, logged_);
+    } else {
+      weigher_.AppendLoggedRows(pairs_, logged_);
+    }
+    pairs_.pair_count = 0;
+    // A user with plain pairs has other rows too.
+    if (!logged_.GetRows().empty()) add_user(user_.second, logged_.GetRows(), plain_pairs);
   }
 
  private:
-  static constexpr size_t kRowsPerSlice = 1 << 14;
+  void WriteRecord() {
+    received_items_.Translate(received_.GetRows(), &RecordedRow::item);
+    inserter_.InsertRows(received_.GetRows(), pairs_);
+    received_.Clear();
+    if (writer_ != nullptr && pairs_.pair_count > 0)
+      writer_->AddRecord(user_.second, user_.first, pairs_);
+  }
 
-  // A slice may have a whole record more than its size, but records must not grow from job to job.
-  void EndSlice() {
-    for (std::span<const RecordedRow> rows = slice_.GetRows(); !rows.empty();) {
-      const auto record = rows.first(std::min(rows.size(), kRowsPerSlice));
-      if (writer_ != nullptr) writer_->AddUser(user_.second, user_.first, record);
-      weigher_.AppendLoggedRows(record, logged_);
-      rows = rows.subspan(record.size());
-    }
-    slice_.Clear();
+  void FlushRecord() {
+    WriteRecord();
+    weigher_.AppendLoggedRows(pairs_, logged_);
+    pairs_.pair_count = 0;
+    if (logged_.GetRows().size() > 2 * compacted_count_) CompactLoggedRows();
   }
 
   void CompactLoggedRows() {
@@ -69,12 +90,16 @@ class UserSlicer {
     compacted_count_ = logged_.GetRows().size();
   }
 
-  const RecordedRowWeigher& weigher_;
+  RecordedRowWeigher weigher_;
   BlockWriter* const writer_;
+  const ItemMap& received_items_;
+  const bool sums_values_;
   PairMerger merger_;
+  RowInserter inserter_;
   std::string text_;
   std::pair<uint64_t, IdView> user_;
-  RecordedRows slice_;
+  PairRows pairs_;
+  RecordedRows received_;  // They belong to the record of pairs_.
   RowScratch<LoggedRow> logged_;
   size_t compacted_count_ = 0;
 };
@@ -89,11 +114,11 @@ class SnapshotMerger::CachedUsers {
       : blocks_(std::move(blocks)), users_(users), hash_key_(hash_key) {}
 
   // Returns false at the end. The previous user is invalid afterwards.
-  bool ReadUser() {
+  bool ReadRecord() {
     for (; index_ < blocks_.size(); blocks_[index_++] = {}, reader_.reset()) {
       if (!reader_) reader_.emplace(blocks_[index_].bytes);
       const HashRange users = users_.Intersect(blocks_[index_].source->users);
-      while (reader_->ReadUser()) {
+      while (reader_->ReadRecord()) {
         hash_ = reader_->GetUser().ComputeHash(hash_key_);
         if (users.Contains(hash_)) return true;
       }
@@ -103,24 +128,10 @@ class SnapshotMerger::CachedUsers {
 
   std::pair<uint64_t, IdView> GetUser() const { return {hash_, reader_->GetUser()}; }
 
-  void AppendRows(RecordedRows& rows) const {
-    const size_t first = rows.GetRows().size();
+  void DecodePairs(PairRows& pairs) const {
     const Source& source = *blocks_[index_].source;
-    reader_->AppendUserRows(source.format, rows);
-    const uint32_t* const items = source.items.data();
-    const uint32_t* const partitions = source.partitions.data();
-    const std::span<RecordedRow> added = rows.GetRows().subspan(first);
-    for (const RecordedRow& row : added) __builtin_prefetch(&items[row.item / 2]);
-    RecordedRow* output = added.data();
-    for (RecordedRow row : added) {
-      const uint32_t item = items[row.item / 2];
-      RequireValid(item != kNoIndex, kSnapshotSubject, "item of a pair");
-      row.item = item * 2 + row.item % 2;
-      row.partition = partitions[row.partition];
-      *output = row;
-      output += row.partition != kNoIndex ? 1 : 0;
-    }
-    rows.Commit(output);
+    reader_->DecodePairs(source.format, source.partitions, pairs);
+    source.items.Translate(std::span(pairs.items).first(pairs.pair_count));
   }
 
  private:
@@ -141,7 +152,21 @@ SnapshotMerger::SnapshotMerger(PartitionCache& cache, SnapshotsBySource snapshot
       layout_(facts.layout),
       blocks_(layout_.stripe_count) {
   const CachePlan& plan = cache.GetPlan();
-  for (auto& [index, snapshot] : snapshots) AddSource(index, plan, std::move(snapshot));
+  std::vector<ItemInput> inputs;
+  for (auto& [index, snapshot] : snapshots) {
+    AddSource(index, plan, snapshot);
+    inputs.push_back({snapshot.header.item_index_limit(), snapshot.DecodeUsedItems(),
+                      std::move(snapshot.item_chunks)});
+  }
+  snapshots.clear();
+  item_table.ReleaseSlots();
+  inputs.push_back(ItemInput::FromTable(item_table, context));
+  item_table.Reset();
+  MergedDictionary dictionary = MergeItems(std::move(inputs), context);
+  item_table.Reset(std::move(dictionary.table));
+  for (size_t index = 0; index < sources_.size(); ++index)
+    sources_[index].items = std::move(dictionary.maps[index]);
+  received_items_ = std::move(dictionary.maps.back());
   *next_header_.mutable_users() =
       HashRange::OfStripes(layout_.first_stripe, layout_.stripe_count, layout_.grid.size).ToProto();
   next_header_.set_item_index_limit(item_table.GetIndexLimit());
@@ -154,45 +179,22 @@ SnapshotMerger::SnapshotMerger(PartitionCache& cache, SnapshotsBySource snapshot
   }
   next_format_.emplace(next_header_);
   weigher_.emplace(plan, next_header_, facts.pair_rules, context.spec.options);
-  used_items_.emplace(item_table.GetIndexLimit());
+  used_items_ = ItemSet(item_table.GetIndexLimit());
 }
 
-void SnapshotMerger::AddSource(uint32_t index, const CachePlan& plan, Snapshot snapshot) {
+void SnapshotMerger::AddSource(uint32_t index, const CachePlan& plan, Snapshot& snapshot) {
   Source& source = sources_.emplace_back(Source{
       HashRange::Parse(plan.sources(static_cast<int>(index)).users()), RowFormat(snapshot.header)});
-  std::map<std::string_view, uint32_t> planned_indices;
+  std::map<std::string_view, uint16_t> planned_indices;
   for (int partition = 0; partition < plan.partitions_size(); ++partition) {
     if (std::ranges::binary_search(plan.partitions(partition).sources(), index))
       planned_indices[plan.partitions(partition).key()] = partition;
   }
   for (const SnapshotHeader::Partition& partition : snapshot.header.partitions())
     source.partitions.push_back(
-        planned_indices.try_emplace(partition.key(), kNoIndex).first->second);
+        planned_indices.try_emplace(partition.key(), BlockReader::kDroppedPartition).first->second);
 
-  source.items = Array<uint32_t>(source.format.item_index_limit);
-  std::ranges::fill(source.items, kNoIndex);
-  // Growth would copy the table several times.
-  if (snapshot.header.item_chunk_count() == snapshot.item_chunks.size())
-    item_table_.Reserve(source.format.item_index_limit);
-  const uint64_t hash_key = context_.GetKey(Side::kItems);
-  std::atomic<size_t> next_chunk = 0;
-  context_.RunParallel(context_.executor.GetThreadCount(), [&](size_t) {
-    SharedIdTable::Inserter inserter;
-    for (size_t chunk = next_chunk++; chunk < snapshot.item_chunks.size(); chunk = next_chunk++) {
-      const Buffer bytes = std::exchange(snapshot.item_chunks[chunk], {});
-      std::vector<HashedId> items = DecodeItemChunk(bytes, source.format.item_index_limit);
-      for (HashedId& item : items) item.hash = item.GetId().ComputeHash(hash_key);
-      std::vector<uint32_t> indices(items.size());
-      item_table_.InsertAll(
-          std::span<const HashedId>(items), std::identity(), inserter,
-          [](const HashedId&, uint32_t item) { return SharedIdTable::Label{item}; },
-          indices.data());
-      for (size_t item = 0; item < items.size(); ++item)
-        source.items[items[item].payload] = indices[item];
-    }
-  });
-
-  std::ranges::sort(snapshot.blocks, {}, [](const Buffer& block) {
+  std::ranges::stable_sort(snapshot.blocks, {}, [](const Buffer& block) {
     return std::pair(GetBlockUsers(block).first, GetBlockUsers(block).last);
   });
   for (uint32_t stripe = 0; stripe < layout_.stripe_count; ++stripe) {
@@ -213,12 +215,13 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
                      HashRange::OfStripes(layout_.first_stripe + index, 1, layout_.grid.size),
                      hash_key);
   std::optional<BlockWriter> writer;
-  if (cache_.IsKeepingSnapshot()) writer.emplace(*next_format_, *used_items_);
+  if (cache_.IsKeepingSnapshot()) writer.emplace(*next_format_);
   const Objective objective = context_.spec.options.objective;
-  UserSlicer slicer(*weigher_, writer ? &*writer : nullptr, objective);
+  UserMerger merger(*weigher_, *next_format_, writer ? &*writer : nullptr, received_items_,
+                    objective);
   RatingGroup group =
       BuildRatingGroup(item_table_, objective, rules, [&](const UserConsumer& add_user) {
-        bool has_cached_user = cached.ReadUser();
+        bool has_cached_user = cached.ReadRecord();
         for (size_t position = 0; position < order.size() || has_cached_user;) {
           std::optional<std::pair<uint64_t, IdView>> user;
           if (position < order.size()) {
@@ -227,39 +230,32 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
           }
           const bool is_received = user && (!has_cached_user || *user <= cached.GetUser());
           const auto [hash, id] = is_received ? *user : cached.GetUser();
-          slicer.StartUser(hash, id);
-          for (; has_cached_user && cached.GetUser() == slicer.GetUser();
-               has_cached_user = cached.ReadUser())
-            cached.AppendRows(slicer.GetSlice());
+          merger.StartUser(hash, id);
+          for (; has_cached_user && cached.GetUser() == merger.GetUser();
+               has_cached_user = cached.ReadRecord())
+            cached.DecodePairs(merger.StartRecord());
           if (is_received) {
             const uint32_t number = order[position++];
             if (position < order.size()) received.recorded.PrefetchUserRows(order[position]);
-            slicer.AddLoggedRows(received.logged.GetRows(number));
+            merger.AddLoggedRows(received.logged.GetRows(number));
             for (const uint32_t run : received.recorded.GetUserRuns(number))
-              received.recorded.AppendRunRows(run, store.GetTimeOrigins(), slicer.GetSlice());
+              received.recorded.AppendRunRows(run, store.GetTimeOrigins(),
+                                              merger.GetReceivedRows());
           }
-          if (const auto rows = slicer.FinishUser(); !rows.empty())
-            add_user(slicer.GetUser().second, rows);
+          merger.FinishUser(add_user);
         }
       });
-  if (writer) cache_.KeepBlocks(writer->Finish());
+  if (!writer) return group;
+  cache_.KeepBlocks(writer->Finish());
+  const std::lock_guard lock(items_mutex_);
+  used_items_.InsertAll(writer->GetItems());
   return group;
 }
 
 void SnapshotMerger::FinishSnapshot() {
-  if (!cache_.IsKeepingSnapshot()) return;
-  const uint32_t index_limit = next_header_.item_index_limit();
-  std::vector<Buffer> chunks(index_limit / kItemsPerChunk + 1);
-  context_.RunParallel(chunks.size(), [&](size_t chunk) {
-    ItemChunkWriter writer;
-    const auto first = static_cast<uint32_t>(chunk * kItemsPerChunk);
-    for (uint32_t item = first; item < std::min(index_limit, first + kItemsPerChunk); ++item) {
-      if (used_items_->Contains(item)) writer.AddItem(item, item_table_.GetId(item));
-    }
-    chunks[chunk] = writer.Finish().value_or(Buffer());
-  });
+  std::vector<Buffer> chunks = item_table_.GetBase().GetChunks();
   std::erase_if(chunks, std::mem_fn(&Buffer::empty));
-  cache_.KeepDictionary(next_header_, std::move(chunks));
+  cache_.KeepDictionary({next_header_, EncodeItemSet(used_items_), std::move(chunks)});
 }
 
 }  // namespace dsgd::shuffle

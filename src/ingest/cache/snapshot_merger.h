@@ -4,9 +4,11 @@
 
 #include <cstdint>
 #include <deque>
+#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "ingest/cache/item_merge.h"
 #include "ingest/cache/partition_cache.h"
 #include "ingest/cache/row_weigher.h"
 #include "ingest/shuffle/pair_store.h"
@@ -17,8 +19,8 @@ namespace dsgd::shuffle {
 // Its methods throw Error.
 class SnapshotMerger {
  public:
-  // `totals` are those of all reading. It adds the items of `snapshots` to `item_table`. The
-  // references must outlive it.
+  // `totals` are those of all reading. `item_table` has the received items, and gets other
+  // indices and the items of `snapshots`. The references must outlive it.
   SnapshotMerger(PartitionCache& cache, SnapshotsBySource snapshots, const Totals& totals,
                  const InputFacts& facts, SharedIdTable& item_table, RoundContext& context);
 
@@ -29,13 +31,11 @@ class SnapshotMerger {
   void FinishSnapshot();
 
  private:
-  static constexpr uint32_t kNoIndex = UINT32_MAX;
-
   struct Source {
     HashRange users;
     RowFormat format;
-    Array<uint32_t> items;             // The index in item_table_ of each of its own.
-    std::vector<uint32_t> partitions;  // The same in the plan, unless the job does not use it.
+    std::vector<uint16_t> partitions;  // As for BlockReader::DecodePairs.
+    ItemMap items;
   };
   struct Block {
     const Source* source = nullptr;
@@ -43,7 +43,7 @@ class SnapshotMerger {
   };
   class CachedUsers;
 
-  void AddSource(uint32_t index, const CachePlan& plan, Snapshot snapshot);
+  void AddSource(uint32_t index, const CachePlan& plan, Snapshot& snapshot);
 
   PartitionCache& cache_;
   SharedIdTable& item_table_;
@@ -54,7 +54,9 @@ class SnapshotMerger {
   SnapshotHeader next_header_;
   std::optional<RowFormat> next_format_;
   std::optional<RecordedRowWeigher> weigher_;
-  std::optional<ItemSet> used_items_;
+  ItemMap received_items_;
+  std::mutex items_mutex_;
+  ItemSet used_items_;
 };
 
 }  // namespace dsgd::shuffle

@@ -5,26 +5,34 @@
 #include <utility>
 
 #include "base/proto.h"
+#include "ingest/shuffle/sorted_id_table.h"
 #include "model/options.h"
 
 namespace dsgd::shuffle {
 namespace {
 
 // A bundle has one piece, whose key is above all stripes and names its source and its kind.
-enum PieceKind : uint8_t { kHeaderPiece, kItemChunkPiece, kBlockPiece, kPieceKindCount };
+enum PieceKind : uint8_t {
+  kHeaderPiece,
+  kItemSetPiece,
+  kItemChunkPiece,
+  kBlockPiece,
+  kPieceKindCount
+};
 constexpr uint32_t kFirstSnapshotKey = kMaxGridSize;
 
 ItemSet FindUsedItems(const Snapshot& part, Executor& executor) {
   const RowFormat format(part.header);
-  ItemSet items(format.item_index_limit);
-  RunParallelFor(executor, part.blocks.size(), [&](size_t index) {
-    RecordedRows rows;
-    for (BlockReader reader(part.blocks[index]); reader.ReadUser(); rows.Clear()) {
-      reader.AppendUserRows(format, rows);
-      for (const RecordedRow& row : rows.GetRows()) items.Insert(row.item / 2);
-    }
-  });
-  return items;
+  const std::vector<uint16_t> partitions(format.partitions.size(), 0);
+  return CollectItems(executor, format.item_index_limit, part.blocks.size(),
+                      [&](size_t index, ItemSet& items) {
+                        PairRows pairs;
+                        for (BlockReader reader(part.blocks[index]); reader.ReadRecord();) {
+                          reader.DecodePairs(format, partitions, pairs);
+                          for (size_t pair = 0; pair < pairs.pair_count; ++pair)
+                            items.Insert(pairs.items[pair] / 2);
+                        }
+                      });
 }
 
 void SendPart(Snapshot part, Executor& executor,
@@ -33,13 +41,13 @@ void SendPart(Snapshot part, Executor& executor,
     partition.mutable_facts()->clear_pair_sample();
   send(kHeaderPiece, part.header.SerializeAsString());
   const ItemSet items = FindUsedItems(part, executor);
+  send(kItemSetPiece, EncodeItemSet(items).AsText());
   RunParallelFor(executor, part.item_chunks.size(), [&](size_t index) {
-    ItemChunkWriter writer;
-    for (const HashedId& item :
-         DecodeItemChunk(part.item_chunks[index], part.header.item_index_limit())) {
-      if (items.Contains(item.payload)) writer.AddItem(item.payload, item.GetId());
-    }
-    if (const auto chunk = writer.Finish()) send(kItemChunkPiece, chunk->AsText());
+    const Buffer& chunk = part.item_chunks[index];
+    std::vector<HashedId> ids =
+        DecodeIdChunk(chunk, part.header.item_index_limit(), /*hash_key=*/0);
+    std::erase_if(ids, [&](const HashedId& id) { return !items.Contains(id.payload); });
+    if (!ids.empty()) send(kItemChunkPiece, EncodeIdChunk(GetIdChunkNumber(chunk), ids).AsText());
   });
   for (const Buffer& block : part.blocks) send(kBlockPiece, block.AsText());
 }
@@ -87,10 +95,12 @@ void AddSnapshotBundles(std::vector<Buffer> bundles, const CachePlan& plan,
     const std::span<Pieces> kinds =
         std::span(pieces).subspan(size_t{source} * kPieceKindCount, kPieceKindCount);
     if (std::ranges::all_of(kinds, std::ranges::empty)) continue;
-    RequireValid(kinds[kHeaderPiece].size() == 1 && !snapshots.contains(source), kSnapshotSubject,
-                 "header count");
+    RequireValid(kinds[kHeaderPiece].size() == 1 && kinds[kItemSetPiece].size() == 1 &&
+                     !snapshots.contains(source),
+                 kSnapshotSubject, "header count");
     snapshots[source] = {ParseProto<SnapshotHeader>(kinds[kHeaderPiece][0].AsText()),
-                         std::move(kinds[kItemChunkPiece]), std::move(kinds[kBlockPiece])};
+                         kinds[kItemSetPiece][0], std::move(kinds[kItemChunkPiece]),
+                         std::move(kinds[kBlockPiece])};
   }
 }
 

@@ -46,6 +46,11 @@ inline uint64_t LoadInteger(const char* input, size_t byte_count) {
   return value & ~(UINT64_MAX << 4 * byte_count << 4 * byte_count);
 }
 
+inline uint32_t GetIntegerIdCode(const IdView& id) {
+  static constexpr std::array<uint8_t, 8> kCodeByTopByte = {0, 0, 1, 2, 3, 4, 5, 5};
+  return kCodeByTopByte[(std::bit_width(id.bits | 1) - 1) / 8] + (id.kind == IdKind::kNegative);
+}
+
 // Writes the payload of `id` and returns its code.
 [[gnu::always_inline]] inline uint32_t WriteId(char*& output, const IdView& id) {
   if (id.kind == IdKind::kText) {
@@ -53,11 +58,27 @@ inline uint64_t LoadInteger(const char* input, size_t byte_count) {
     output = CopyShortText(id.text, output);
     return kTextIdCode;
   }
-  static constexpr std::array<uint8_t, 8> kCodeByTopByte = {0, 0, 1, 2, 3, 4, 5, 5};
-  const uint32_t code =
-      kCodeByTopByte[(std::bit_width(id.bits | 1) - 1) / 8] + (id.kind == IdKind::kNegative);
+  const uint32_t code = GetIntegerIdCode(id);
   WriteInteger(output, id.bits, GetIdPayloadBytes(code));
   return code;
+}
+
+inline uint64_t GetCountBytes(uint64_t count) {
+  return count < kInlineCountLimit ? 0 : (std::bit_width(count) + 7U) / 8;
+}
+
+// Writes a record that ByteReader::ReadCountedId reads, and may overwrite 8 more bytes.
+[[gnu::always_inline]] inline void WriteCountedId(char*& output, const IdView& id, uint64_t count) {
+  char* const tag = output++;
+  const uint64_t byte_count = GetCountBytes(count);
+  const uint64_t count_code = byte_count == 0 ? count : kInlineCountLimit - 1 + byte_count;
+  *tag = static_cast<char>(WriteId(output, id) | count_code << kIdCodeBits);
+  WriteInteger(output, count, byte_count);
+}
+
+inline size_t GetCountedIdBytes(const IdView& id, uint64_t count) {
+  return 1 + GetIdPayloadBytes(id.kind == IdKind::kText ? kTextIdCode : GetIntegerIdCode(id)) +
+         id.text.size() + GetCountBytes(count);
 }
 
 class ByteWriter {
@@ -82,14 +103,9 @@ class ByteWriter {
     Commit(output);
   }
 
-  // Appends a record that ByteReader::ReadCountedId reads.
   [[gnu::always_inline]] void AppendCountedId(const IdView& id, uint64_t count) {
-    char* const tag = Reserve(1 + 2 * sizeof(uint64_t) + id.text.size());
-    char* output = tag + 1;
-    const uint64_t byte_count = count < kInlineCountLimit ? 0 : (std::bit_width(count) + 7U) / 8;
-    const uint64_t count_code = byte_count == 0 ? count : kInlineCountLimit - 1 + byte_count;
-    *tag = static_cast<char>(WriteId(output, id) | count_code << kIdCodeBits);
-    WriteInteger(output, count, byte_count);
+    char* output = Reserve(1 + 2 * sizeof(uint64_t) + id.text.size());
+    WriteCountedId(output, id, count);
     Commit(output);
   }
 

@@ -45,7 +45,11 @@ GroupedRatings CountItemPairs(GroupedRatings previous, RoundContext& context, Ro
                               const Outbox& outbox) {
   DropUnsharedBuckets(input.totals, previous.exchange);
   if (previous.groups.empty()) return previous;
-  CountGroupedItems(previous, context);
+  std::vector<const RatingGroup*> groups;
+  groups.reserve(previous.groups.size());
+  for (const RatingGroup& group : previous.groups) groups.push_back(&group);
+  previous.items.emplace(*previous.item_table, groups, previous.facts.layout.grid.size,
+                         context.GetKey(Side::kItems), context.executor);
   SendItemLists(*previous.items, previous.exchange, previous.facts.layout, context, outbox);
   return previous;
 }

@@ -43,15 +43,6 @@ std::vector<uint32_t> SelectListedItems(const Pieces& pieces, std::span<const ui
   return selected;
 }
 
-void CountGroupedItems(GroupedRatings& ratings, RoundContext& context) {
-  if (ratings.items) return;
-  std::vector<const RatingGroup*> groups;
-  groups.reserve(ratings.groups.size());
-  for (const RatingGroup& group : ratings.groups) groups.push_back(&group);
-  ratings.items.emplace(*ratings.item_table, groups, ratings.facts.layout.grid.size,
-                        context.GetKey(Side::kItems), context.executor);
-}
-
 void DropUnsharedBuckets(const Totals& totals, ItemExchange& exchange) {
   for (const uint32_t bucket : totals.unshared_buckets()) {
     if (bucket < exchange.is_shared.size()) exchange.is_shared[bucket] = 0;
@@ -69,9 +60,10 @@ GroupedRatings OfferItemIds(GroupedRatings previous, RoundContext& context, Roun
   facts.moves_all_users = facts.layout.grid.size != predicted_grid_size;
   facts.summary.grid_size = facts.layout.grid.size;
   if (context.spec.worker_count == 1 || !result.item_table->HasText()) return result;
-  CountGroupedItems(result, context);
   ItemExchange& exchange = result.exchange;
-  exchange.order = result.items->GetOrder();
+  exchange.order = OrderItems(
+      *result.item_table, FindRatedItems(*result.item_table, result.groups, context.executor),
+      facts.layout.grid.size, context.GetKey(Side::kItems), context.executor);
   exchange.is_shared.resize(facts.layout.grid.size);
   SendBucketPieces(facts.layout, context, outbox, [&](uint32_t bucket, ByteWriter& offer) {
     const IdColumn ids = result.item_table->CopyIds(exchange.order.GetBucket(bucket));
@@ -80,7 +72,6 @@ GroupedRatings OfferItemIds(GroupedRatings previous, RoundContext& context, Roun
     exchange.is_shared[bucket] = 1;
     return true;
   });
-  if (!context.FiltersItems()) result.items.reset();
   return result;
 }
 

@@ -57,6 +57,26 @@ bool PairMerger::AreDistinctTrainingRows(std::span<const LoggedRow> rows) {
   return true;
 }
 
+[[gnu::always_inline]] inline void PairMerger::AddRow(const LoggedRow& row, PairSum& sum) const {
+  const ValueKind term = row.value_kind & kTermMask;
+  sum.is_recent &= term == kRecentRow;
+  if (term != kWeightSum) sum.value.Add(row.value);
+  if (needs_weights_ && term != kValueSum) sum.weight.Add(term == kWholeRow ? 1 : row.value);
+}
+
+std::span<PairSum> PairMerger::SumGroupedRows(std::span<const LoggedRow> rows) {
+  sums_.clear();
+  for (const LoggedRow& row : rows) {
+    const ValueKind series = row.value_kind & ~kTermMask;
+    auto next = sums_.end();
+    while (next != sums_.begin() && next[-1].item == row.item && next[-1].series > series) --next;
+    const bool exists =
+        next != sums_.begin() && next[-1].item == row.item && next[-1].series == series;
+    AddRow(row, exists ? next[-1] : *sums_.emplace(next, row.item, series));
+  }
+  return sums_;
+}
+
 std::span<PairSum> PairMerger::SumRows(std::span<const LoggedRow> rows) {
   const int bit_count = ResetTable(rows.size());
   const size_t mask = (size_t{1} << bit_count) - 1;
@@ -70,13 +90,7 @@ std::span<PairSum> PairMerger::SumRows(std::span<const LoggedRow> rows) {
     slots_[slot] = base_ + static_cast<uint32_t>(sums_.size());
     return sums_.emplace_back(item, series);
   };
-  for (const LoggedRow& row : rows) {
-    const ValueKind term = row.value_kind & kTermMask;
-    PairSum& sum = find_sum(row.item, row.value_kind - term);
-    sum.is_recent &= term == kRecentRow;
-    if (term != kWeightSum) sum.value.Add(row.value);
-    if (needs_weights_ && term != kValueSum) sum.weight.Add(term == kWholeRow ? 1 : row.value);
-  }
+  for (const LoggedRow& row : rows) AddRow(row, find_sum(row.item, row.value_kind & ~kTermMask));
   has_several_series_ =
       std::ranges::adjacent_find(sums_, std::not_equal_to(), &PairSum::series) != sums_.end();
   if (has_several_series_) {

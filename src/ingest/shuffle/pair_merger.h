@@ -34,6 +34,9 @@ class PairMerger {
   // series. They are valid until the next call.
   std::span<PairSum> SumRows(std::span<const LoggedRow> rows);
 
+  // The same for `rows` in which those of one item are adjacent.
+  std::span<PairSum> SumGroupedRows(std::span<const LoggedRow> rows);
+
   // Passes on few rows that have the same exact sums as `rows`, usually one to three for each.
   using RunConsumer = std::function<void(ValueKind, std::span<const ItemValue>)>;
   void CompactRows(std::span<const LoggedRow> rows, const RunConsumer& consume);
@@ -41,6 +44,7 @@ class PairMerger {
  private:
   // Empties the hash table, sizes it for `row_count` keys, and returns its bit count.
   int ResetTable(size_t row_count);
+  void AddRow(const LoggedRow& row, PairSum& sum) const;
   void AppendTerms(PairSum& sum);
 
   const bool needs_weights_;

@@ -64,7 +64,7 @@ PlainPairSummer::Result PlainPairSummer::SumRows(std::span<const LoggedRow> rows
     *plain_pair = pair;
     plain_pair += 1 - pair.is_excluded;
   }
-  return {series, {pairs, plain_pair}, {other_rows_.data(), other_row}};
+  return {{series, {pairs, plain_pair}}, {other_rows_.data(), other_row}};
 }
 
 }  // namespace dsgd::shuffle

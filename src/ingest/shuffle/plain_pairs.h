@@ -17,12 +17,16 @@ struct PlainPair {
   uint16_t is_excluded = 0;
 };
 
+struct PlainPairs {
+  ValueKind series = kTrainingSeries;
+  std::span<const PlainPair> pairs;
+};
+
 // For an objective that sums. The results are valid until the next call.
 class PlainPairSummer {
  public:
   struct Result {
-    ValueKind series;
-    std::span<const PlainPair> pairs;
+    PlainPairs plain;
     // The rows of all other pairs. They include the plain pair with the largest magnitude, so they
     // have the same scale (row_decay.h) as all rows, and overflow if any pair does.
     std::span<const LoggedRow> other_rows;

@@ -43,10 +43,12 @@ class GroupBuilder {
         sums_values_(GetTraits(objective).repeated_pairs == RepeatedPairs::kSum),
         merger_(objective) {}
 
-  void AddUser(uint32_t user, std::span<const LoggedRow> rows) {
+  void AddUser(uint32_t user, std::span<const LoggedRow> rows,
+               const std::optional<PlainPairs>& plain_pairs = std::nullopt) {
     user_ = user;
     rows = ReadTraits(rows);
-    if (training_.size() < rows.size()) training_.resize(rows.size());
+    const size_t max_pair_count = rows.size() + (plain_pairs ? plain_pairs->pairs.size() : 0);
+    if (training_.size() < max_pair_count) training_.resize(max_pair_count);
     training_end_ = training_.data();
     validation_.clear();
     decays_.clear();
@@ -56,14 +58,15 @@ class GroupBuilder {
     has_refit_rows_ = rules_.is_refit && std::ranges::any_of(rows, [](const LoggedRow& row) {
                         return IsHeldOut(row.item) || (row.value_kind & kValidationSeries) != 0;
                       });
-    if (!has_refit_rows_ && merger_.AreDistinctTrainingRows(rows)) {
+    if (!plain_pairs && !has_refit_rows_ && merger_.AreDistinctTrainingRows(rows)) {
       for (const LoggedRow& row : rows)
         AddInputPair(row.item, row.value, row.value_kind == kRecentRow);
       group_.input_pair_count += rows.size();
     } else {
-      const PlainPairSummer::Result plain =
-          sums_values_ ? plain_summer_.SumRows(rows) : PlainPairSummer::Result{.other_rows = rows};
-      std::span<const PairSum> sums = merger_.SumRows(plain.other_rows);
+      PlainPairSummer::Result summed = {plain_pairs.value_or(PlainPairs()), rows};
+      if (sums_values_ && !plain_pairs) summed = plain_summer_.SumRows(rows);
+      std::span<const PairSum> sums =
+          plain_pairs ? merger_.SumGroupedRows(rows) : merger_.SumRows(summed.other_rows);
       if (rules_.era_scales) {
         user_scale_ = rules_.has_rating_weights ? rules_.era_scales->ComputeRelativeScale(sums)
                                                 : rules_.era_scales->ComputeUserScale(sums);
@@ -75,7 +78,7 @@ class GroupBuilder {
         AddPair(sums.first(count));
         sums = sums.subspan(count);
       }
-      AddPlainPairs(plain.series, plain.pairs);
+      AddPlainPairs(summed.plain.series, summed.plain.pairs);
     }
     if (std::cmp_less(training_end_ - training_.data() + std::ssize(added_),
                       rules_.min_user_pairs)) {
@@ -291,10 +294,11 @@ RatingGroup BuildRatingGroup(const SharedIdTable& items, Objective objective,
                              const std::function<void(const UserConsumer&)>& list_users) {
   RatingGroup group;
   GroupBuilder builder(items, objective, rules, group);
-  list_users([&](const IdView& user, std::span<const LoggedRow> rows) {
+  list_users([&](const IdView& user, std::span<const LoggedRow> rows,
+                 const std::optional<PlainPairs>& plain_pairs) {
     CheckStripeRatingCount(rows.size());
     group.users.Append(user);
-    builder.AddUser(group.users.size() - 1, rows);
+    builder.AddUser(group.users.size() - 1, rows, plain_pairs);
   });
   CheckStripeRatingCount(group.training.GetRatingCount() + group.validation.GetRatingCount());
   return group;

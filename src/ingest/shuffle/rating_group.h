@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/id.h"
+#include "ingest/shuffle/plain_pairs.h"
 #include "ingest/shuffle/rating_log.h"
 #include "ingest/shuffle/row_decay.h"
 #include "ingest/shuffle/shared_id_table.h"
@@ -122,7 +123,9 @@ RatingGroup BuildRatingGroup(IdColumn users, const SortedRows& rows, const Share
                              Objective objective, const GroupRules& rules);
 
 // The same for the users that `list_users` passes to its argument, each once and with all its rows.
-using UserConsumer = std::function<void(const IdView& user, std::span<const LoggedRow> rows)>;
+// If `plain_pairs` is set, it has some of the user's pairs, and `rows` are grouped by item.
+using UserConsumer = std::function<void(const IdView& user, std::span<const LoggedRow> rows,
+                                        const std::optional<PlainPairs>& plain_pairs)>;
 RatingGroup BuildRatingGroup(const SharedIdTable& items, Objective objective,
                              const GroupRules& rules,
                              const std::function<void(const UserConsumer&)>& list_users);

@@ -84,8 +84,6 @@ PlacedUsers MoveUsers(GroupedRatings previous, RoundContext& context, RoundInput
 
 // Adds the total that OfferItemIds needs.
 void AddPairCount(const RatingGroup& group, RoundContext& context);
-// Sets `ratings.items` if it is empty.
-void CountGroupedItems(GroupedRatings& ratings, RoundContext& context);
 // The round after VerifyItemIds calls it with that round's totals.
 void DropUnsharedBuckets(const Totals& totals, ItemExchange& exchange);
 

@@ -1,7 +1,5 @@
 #include "ingest/shuffle/segment_items.h"
 
-#include <hwy/contrib/sort/vqsort.h>
-
 #include <algorithm>
 #include <atomic>
 #include <ranges>
@@ -12,35 +10,45 @@ namespace {
 
 constexpr size_t kPrefetchDistance = 32;
 constexpr uint32_t kFlagMask = ListedCounts::kValidationFlag | ListedCounts::kOldFlag;
-// A sort key has the dictionary index in these bits, and above them the hash within its bucket.
-constexpr uint64_t kIndexMask = (uint64_t{1} << 30) - 1;
 
 void AddAtomically(uint32_t& counter, uint32_t count) {
   std::atomic_ref(counter).fetch_add(count, std::memory_order_relaxed);
 }
 
-// Calls visit(task, first, end) in parallel, for one range of [0, count) per thread.
+// Calls visit(first, end) in parallel for ranges of [0, count) that start at multiples of 64.
 void VisitRanges(Executor& executor, size_t count, const auto& visit) {
-  const size_t task_count = executor.GetThreadCount();
-  RunParallelFor(executor, task_count, [&](size_t task) {
-    visit(task, count * task / task_count, count * (task + 1) / task_count);
+  constexpr size_t kRangeSize = 1 << 18;
+  RunParallelFor(executor, count / kRangeSize + 1, [&](size_t range) {
+    visit(range * kRangeSize, std::min(count, (range + 1) * kRangeSize));
   });
 }
 
 }  // namespace
 
+ItemSet FindRatedItems(const SharedIdTable& dictionary, std::span<const RatingGroup> groups,
+                       Executor& executor) {
+  return CollectItems(
+      executor, dictionary.GetIndexLimit(), groups.size(), [&](size_t index, ItemSet& items) {
+        const RatingGroup& group = groups[index];
+        for (const UserRatings* ratings : {&group.training, &group.validation, &group.added}) {
+          for (const uint32_t user : group.active_users) {
+            for (const ItemValue pair : ratings->GetRatings(user)) items.Insert(pair.item);
+          }
+        }
+      });
+}
+
 SegmentItems::SegmentItems(const SharedIdTable& dictionary,
                            std::span<const RatingGroup* const> groups, uint32_t bucket_count,
                            uint64_t hash_key, Executor& executor)
     : dictionary_(&dictionary), counts_(dictionary.GetIndexLimit()) {
-  CountRatings(groups, executor);
-  SortItems(bucket_count, hash_key, executor);
+  order_ = OrderItems(dictionary, CountRatings(groups, executor), bucket_count, hash_key, executor);
 }
 
 // Each task counts in a byte per item of its own: the low byte of the training code. Only carries
 // go to the shared counts, so few cache lines move between cores.
-void SegmentItems::CountRatings(std::span<const RatingGroup* const> groups, Executor& executor) {
-  VisitRanges(executor, counts_.size(), [&](size_t, size_t first, size_t end) {
+ItemSet SegmentItems::CountRatings(std::span<const RatingGroup* const> groups, Executor& executor) {
+  VisitRanges(executor, counts_.size(), [&](size_t first, size_t end) {
     std::fill(counts_.data() + first, counts_.data() + end, Counts{});
   });
   size_t pair_count = 0;
@@ -73,53 +81,17 @@ void SegmentItems::CountRatings(std::span<const RatingGroup* const> groups, Exec
       }
     }
   });
-  VisitRanges(executor, counts_.size(), [&](size_t, size_t first, size_t end) {
+  ItemSet rated_items(counts_.size());
+  VisitRanges(executor, counts_.size(), [&](size_t first, size_t end) {
     for (size_t item = first; item < end; ++item) {
       uint32_t sum = counts_[item].training_code;
       for (const Array<uint8_t>& codes : task_codes)
         sum = (sum + (codes[item] & ~kFlagMask)) | (codes[item] & kFlagMask);
       counts_[item].training_code = sum;
+      if (counts_[item].IsRated()) rated_items.Insert(item);
     }
   });
-}
-
-// A counting sort by bucket, with a task for each range of indices, and then a sort of each bucket.
-void SegmentItems::SortItems(uint32_t bucket_count, uint64_t hash_key, Executor& executor) {
-  std::vector positions(executor.GetThreadCount(), std::vector<size_t>(bucket_count));
-  const auto visit_rated_items = [&](const auto& visit) {
-    VisitRanges(executor, counts_.size(), [&](size_t task, size_t first, size_t end) {
-      for (auto item = static_cast<uint32_t>(first); item < end; ++item) {
-        if (!counts_[item].IsRated()) continue;
-        const uint64_t hash = dictionary_->GetId(item).ComputeHash(hash_key);
-        visit(positions[task][ReduceToRange(hash, bucket_count)],
-              (GetHashInBucket(hash, bucket_count) & ~kIndexMask) | item);
-      }
-    });
-  };
-  visit_rated_items([](size_t& count, uint64_t /*key*/) { ++count; });
-  order_.offsets = {0};
-  for (size_t bucket = 0, position = 0; bucket < bucket_count; ++bucket) {
-    for (std::vector<size_t>& counts : positions)
-      position += std::exchange(counts[bucket], position);
-    order_.offsets.push_back(position);
-  }
-  Array<uint64_t> keys(order_.offsets.back());
-  visit_rated_items([&](size_t& position, uint64_t key) { keys[position++] = key; });
-  order_.indices = Array<uint32_t>(keys.size());
-  uint32_t* const items = order_.indices.data();
-  RunParallelFor(executor, bucket_count, [&](size_t bucket) {
-    const size_t bucket_end = order_.offsets[bucket + 1];
-    size_t first = order_.offsets[bucket];
-    hwy::VQSort(keys.data() + first, bucket_end - first, hwy::SortAscending());
-    for (size_t end = first; first < bucket_end; first = end) {
-      for (; end < bucket_end && (keys[end] ^ keys[first]) <= kIndexMask; ++end)
-        items[end] = keys[end] & kIndexMask;
-      if (end - first == 1) continue;
-      std::ranges::sort(items + first, items + end, {}, [&](uint32_t item) {
-        return std::pair(dictionary_->GetId(item).ComputeHash(hash_key), dictionary_->GetId(item));
-      });
-    }
-  });
+  return rated_items;
 }
 
 std::vector<SegmentItems::Counts> SegmentItems::GatherCounts(

@@ -8,22 +8,15 @@
 #include "base/executor.h"
 #include "ingest/shuffle/byte_stream.h"
 #include "ingest/shuffle/item_lists.h"
+#include "ingest/shuffle/item_order.h"
 #include "ingest/shuffle/rating_group.h"
 #include "ingest/shuffle/shared_id_table.h"
 
 namespace dsgd::shuffle {
 
-// Dictionary indices by bucket, each bucket in (hash, id) order. Copies share the indices.
-struct ItemOrder {
-  // All buckets of a default order are empty.
-  std::span<const uint32_t> GetBucket(size_t bucket) const {
-    if (offsets.empty()) return {};
-    return {indices.data() + offsets[bucket], indices.data() + offsets[bucket + 1]};
-  }
-
-  Array<uint32_t> indices;
-  std::vector<size_t> offsets;
-};
+// Returns the items that SegmentItems would list, without counting them.
+ItemSet FindRatedItems(const SharedIdTable& dictionary, std::span<const RatingGroup> groups,
+                       Executor& executor);
 
 class SegmentItems {
  public:
@@ -31,8 +24,7 @@ class SegmentItems {
   SegmentItems(const SharedIdTable& dictionary, std::span<const RatingGroup* const> groups,
                uint32_t bucket_count, uint64_t hash_key, Executor& executor);
 
-  // These have the rated items.
-  const ItemOrder& GetOrder() const { return order_; }
+  // It has the rated items.
   std::span<const uint32_t> GetBucket(size_t bucket) const { return order_.GetBucket(bucket); }
   size_t GetIndexLimit() const { return counts_.size(); }
 
@@ -49,8 +41,8 @@ class SegmentItems {
     uint32_t added_count;
   };
 
-  void CountRatings(std::span<const RatingGroup* const> groups, Executor& executor);
-  void SortItems(uint32_t bucket_count, uint64_t hash_key, Executor& executor);
+  // Returns the rated items.
+  ItemSet CountRatings(std::span<const RatingGroup* const> groups, Executor& executor);
   std::vector<Counts> GatherCounts(std::span<const uint32_t> items) const;
 
   const SharedIdTable* dictionary_;

@@ -47,10 +47,13 @@ void SharedIdTable::ReserveIndices(Inserter& inserter) {
   while (!TryReserveIndices(inserter)) Grow(std::max(kMinSlotCount, 2 * slots_.size()));
 }
 
-void SharedIdTable::Reserve(size_t id_count) {
-  size_t slot_count = kMinSlotCount;
-  while (GetCapacity(slot_count) < id_count) slot_count *= 2;
-  if (slot_count > slots_.size()) Grow(slot_count);
+void SharedIdTable::Reset(SortedIdTable base) {
+  base_ = std::move(base);
+  slots_ = {};
+  entries_ = {};
+  text_chunks_.clear();
+  index_limit_ = 0;
+  text_bytes_ = filled_text_bytes_ = 0;
 }
 
 // The growing thread's exclusive lock waits for the pages that other threads are clearing.
@@ -65,10 +68,10 @@ void SharedIdTable::ClearPendingPages() {
 }
 
 void SharedIdTable::Grow(size_t slot_count) {
-  if (slot_count > kMaxSlotCount) {
+  if (GetCapacity(slot_count) + base_.GetIndexLimit() > kMaxSlotCount) {
     throw Error(ErrorCode::kInvalidArgument,
                 "one worker has over {} users or items, which is its limit; add workers",
-                entries_.size());
+                GetIndexLimit());
   }
   Array<Slot> slots(slot_count);
   Array<Entry> entries(GetCapacity(slot_count), entries_.size());
@@ -101,9 +104,10 @@ double SharedIdTable::ComputeMeanTextBytes() const {
   constexpr uint32_t kMaxSampleSize = 1 << 16;
   size_t byte_count = 0;
   size_t id_count = 0;
-  for (uint32_t index = 0; index < index_limit_; index += index_limit_ / kMaxSampleSize + 1) {
+  for (uint32_t index = 0; index < GetIndexLimit(); index += GetIndexLimit() / kMaxSampleSize + 1) {
+    if (!IsUsed(index)) continue;
     byte_count += GetId(index).text.size();
-    id_count += IsUsed(index) ? 1 : 0;
+    ++id_count;
   }
   return static_cast<double>(byte_count) / static_cast<double>(std::max<size_t>(id_count, 1));
 }
@@ -113,10 +117,8 @@ IdColumn SharedIdTable::CopyIds(std::span<const uint32_t> indices) const {
   ids.reserve(indices.size());
   for (size_t position = 0; position < indices.size(); ++position) {
     if (position + 2 * kPrefetchDistance < indices.size()) {
-      __builtin_prefetch(&entries_[indices[position + 2 * kPrefetchDistance]]);
-      const std::string_view text = GetId(indices[position + kPrefetchDistance]).text;
-      __builtin_prefetch(text.data());
-      __builtin_prefetch(text.data() + text.size());
+      PrefetchEntry(indices[position + 2 * kPrefetchDistance]);
+      PrefetchText(indices[position + kPrefetchDistance]);
     }
     ids.Append(GetId(indices[position]));
   }

@@ -13,12 +13,14 @@
 #include <vector>
 
 #include "ingest/shuffle/id_table.h"
+#include "ingest/shuffle/sorted_id_table.h"
 
 namespace dsgd::shuffle {
 
 // Open addressing. Threads look up and insert without waiting for each other, under a shared lock
 // that only growth takes exclusively. Each id gets an index, roughly in order of insertion, so
-// popular ids tend to have low ones. A few indices remain unused.
+// popular ids tend to have low ones. A few indices remain unused. The ids of a base have the
+// lowest indices, which are also their labels' numbers.
 class SharedIdTable {
  public:
   // What the caller attaches to a new id.
@@ -68,11 +70,16 @@ class SharedIdTable {
         }
         if (inserter.next_index_ == inserter.end_index_ && !TryReserveIndices(inserter)) break;
         const uint64_t word = CreateWord(id, inserter);
+        const uint32_t base_limit = base_.GetIndexLimit();
+        const std::optional<uint32_t> base_index = base_limit > 0 ? base_.Find(id) : std::nullopt;
         bool is_found = false;
         while (!is_found && !TryClaim(*slot)) is_found = slots.Find(id, slot, numbers[position]);
         if (is_found) continue;
-        const Label label = create_label(elements[position], inserter.next_index_);
-        Publish(id, word, label, inserter.next_index_++, *slot);
+        const Label label =
+            base_index ? Label{*base_index}
+                       : create_label(elements[position], base_limit + inserter.next_index_);
+        entries_[inserter.next_index_++] = {word, label.number, label.group, id.kind, !base_index};
+        Publish(id, word, label.number, *slot);
         numbers[position] = label.number;
       }
     }
@@ -84,19 +91,33 @@ class SharedIdTable {
   uint64_t GetMinTextByteCount() const { return filled_text_bytes_; }
 
   // The following must not run concurrently with InsertAll.
-  bool HasText() const { return text_bytes_ > 0; }
-  uint32_t GetIndexLimit() const { return index_limit_; }
-  bool IsUsed(uint32_t index) const { return entries_[index].is_used; }
+  bool HasText() const { return text_bytes_ > 0 || base_.HasText(); }
+  uint32_t GetIndexLimit() const { return base_.GetIndexLimit() + index_limit_; }
+  bool IsUsed(uint32_t index) const {
+    return IsInBase(index) ? base_.IsUsed(index) : GetEntry(index).is_used;
+  }
+  void PrefetchEntry(uint32_t index) const {
+    IsInBase(index) ? base_.PrefetchEntry(index) : __builtin_prefetch(&GetEntry(index));
+  }
+  // It should follow PrefetchEntry.
+  void PrefetchText(uint32_t index) const {
+    if (IsInBase(index)) return base_.PrefetchRecord(index);
+    const std::string_view text = GetId(index).text;
+    __builtin_prefetch(text.data());
+    __builtin_prefetch(text.data() + text.size());
+  }
   IdView GetId(uint32_t index) const {
-    const Entry& entry = entries_[index];
+    if (IsInBase(index)) return base_.GetId(index);
+    const Entry& entry = GetEntry(index);
     if (entry.kind != IdKind::kText) return {entry.kind, entry.word, {}};
     return {IdKind::kText, 0, GetText(entry.word)};
   }
-  Label GetLabel(uint32_t index) const { return {entries_[index].number, entries_[index].group}; }
+  Label GetLabel(uint32_t index) const { return {GetEntry(index).number, GetEntry(index).group}; }
   double ComputeMeanTextBytes() const;
   IdColumn CopyIds(std::span<const uint32_t> indices) const;
-  // Makes room for `id_count` ids in all.
-  void Reserve(size_t id_count);
+  const SortedIdTable& GetBase() const { return base_; }
+  // Discards all ids. No earlier Inserter may be used afterwards.
+  void Reset(SortedIdTable base = {});
   // Frees what only InsertAll needs, which must not be called afterwards.
   void ReleaseSlots() { slots_ = {}; }
 
@@ -178,6 +199,8 @@ class SharedIdTable {
     size_t mask;
   };
 
+  bool IsInBase(uint32_t index) const { return index < base_.GetIndexLimit(); }
+  const Entry& GetEntry(uint32_t index) const { return entries_[index - base_.GetIndexLimit()]; }
   static uint32_t GetKindTag(IdKind kind) { return static_cast<uint32_t>(kind) + 1; }
   static std::string_view GetText(uint64_t word) {
     return {std::bit_cast<const char*>(word >> kTextSizeBits), static_cast<uint16_t>(word)};
@@ -198,16 +221,16 @@ class SharedIdTable {
     return id.kind == IdKind::kText ? CopyText(id.GetId().text, inserter) : id.word;
   }
   uint64_t CopyText(std::string_view text, Inserter& inserter);
-  void Publish(const HashedId& id, uint64_t word, Label label, uint32_t index, Slot& slot) {
-    entries_[index] = {word, label.number, label.group, id.kind, true};
+  static void Publish(const HashedId& id, uint64_t word, uint32_t number, Slot& slot) {
     slot.word = word;
     slot.hash = static_cast<uint32_t>(id.hash);
-    std::atomic_ref(slot.tag).store(label.number << kKindBits | GetKindTag(id.kind),
+    std::atomic_ref(slot.tag).store(number << kKindBits | GetKindTag(id.kind),
                                     std::memory_order_release);
   }
 
+  SortedIdTable base_;
   Array<Slot> slots_;
-  Array<Entry> entries_;  // By index. Its size is the table's capacity.
+  Array<Entry> entries_;  // By index beyond the base. Its size is the table's capacity.
   // A growing thread holds it, so that readers cannot starve that thread.
   std::mutex growth_mutex_;
   std::atomic<bool> is_growing_ = false;

@@ -4,6 +4,7 @@
 
 #include "ingest/cache/cache_plan.h"
 #include "ingest/cache/snapshot.h"
+#include "ingest/shuffle/sorted_id_table.h"
 #include "support/memory_input_source.h"
 #include "unit/ingest/decoded_dataset.h"
 #include "unit/ingest/simulated_ingest.h"
@@ -88,10 +89,21 @@ TEST_F(PartitionCacheTest, ReadsForTheUsersOfMissingAndStaleSnapshots) {
 TEST_F(PartitionCacheTest, HoldsNothingOfExpiredDays) {
   for (int day = 1; day < 12; day += 2) RunNight(CreateSpec(day, 1));
   const auto count_items = [&] {
-    const auto snapshot = shuffle::Snapshot::Decode(snapshots[0]);
-    return shuffle::DecodeItemChunk(snapshot.item_chunks.at(0), UINT32_MAX).size();
+    size_t count = 0;
+    const shuffle::ItemSet items = shuffle::Snapshot::Decode(snapshots[0]).DecodeUsedItems();
+    for (const uint64_t word : items.GetWords()) count += std::popcount(word);
+    return count;
+  };
+  const auto count_ids = [&] {
+    size_t count = 0;
+    for (const Buffer& chunk : shuffle::Snapshot::Decode(snapshots[0]).item_chunks)
+      count += shuffle::DecodeIdChunk(chunk, UINT32_MAX, 0).size();
+    return count;
   };
   const size_t item_count = count_items();
+  // The ids of the items that one job finds expired are removed by the next one.
+  RunNight(CreateSpec(11, 1));
+  EXPECT_EQ(count_ids(), item_count);
   const uint64_t block_bytes = shuffle::CountBytes(shuffle::Snapshot::Decode(snapshots[0]).blocks);
   snapshots.clear();
   RunNight(CreateSpec(11, 1));
@@ -116,11 +128,12 @@ TEST_F(PartitionCacheTest, DividesAUserWithManyRowsIntoBoundedRecords) {
       EXPECT_EQ(reused_count, row_count == 70'000 ? 0 : 6);
     }
     const auto snapshot = shuffle::Snapshot::Decode(snapshots[0]);
+    const shuffle::RowFormat format(snapshot.header);
     for (const Buffer& block : snapshot.blocks) {
-      for (shuffle::BlockReader reader(block); reader.ReadUser();) {
-        shuffle::RecordedRows record;
-        reader.AppendUserRows(shuffle::RowFormat(snapshot.header), record);
-        EXPECT_LT(record.GetRows().size(), 20'000);
+      for (shuffle::BlockReader reader(block); reader.ReadRecord();) {
+        shuffle::PairRows record;
+        reader.DecodePairs(format, std::vector<uint16_t>(format.partitions.size(), 0), record);
+        EXPECT_LT(record.GetRowCount(), 20'000);
       }
     }
   }
