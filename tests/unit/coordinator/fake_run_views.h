@@ -62,11 +62,8 @@ class FakeWorkers final : public WorkerView {
     return ListHealthyWorkers().size() < CountExpectedWorkers();
   }
   TimePoint GetLastSessionChange() const override { return {}; }
-<<<<<<< HEAD
   bool IsCutOff(const Node&) const override { return false; }
-=======
   std::set<WorkerLink> GetBrokenLinks() const override { return {}; }
->>>>>>> 3e3a058e (Forward the messages of a broken link instead of excluding one end)
   bool IsRefusing(const Node& node) const override {
     return processes[node.incarnation()].is_refusing;
   }
