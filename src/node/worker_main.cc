@@ -18,8 +18,9 @@ void RunWorkerNode(const NodeConfig& config) {
   SetUpNodeProcess(config.name);
   NodeRuntime runtime(config);
   SetProcessMemoryLimit(runtime.identity.memory_limit_bytes);
-  // With its own threads, so that it never delays a blob: one for a write, and one for a read.
-  ThreadPool segment_pool(2);
+  // With its own threads, so that it never delays a blob: one for a write, and the others for
+  // reads, which also verify digests.
+  ThreadPool segment_pool(1 + runtime.compute_pool.GetThreadCount());
   const uint64_t cache_bytes = config.segment_cache_bytes < 0
                                    ? runtime.identity.memory_limit_bytes
                                    : static_cast<uint64_t>(config.segment_cache_bytes);

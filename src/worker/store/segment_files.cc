@@ -106,15 +106,18 @@ std::vector<SegmentManifest> ScanSegmentFiles(Disk& disk, const std::string& rel
   return manifests;
 }
 
-std::vector<Buffer> ReadSegmentFiles(Disk& disk, const SegmentManifest& manifest) {
-  std::vector<Buffer> buffers;
-  for (int index = 0; index < manifest.parts_size(); ++index) {
-    const std::string file_name = GetPartFileName(GetName(manifest), index);
+std::vector<Buffer> ReadSegmentFiles(Disk& disk, const SegmentManifest& manifest,
+                                     Executor& executor) {
+  std::vector<std::vector<Buffer>> parts(manifest.parts_size());
+  RunParallelFor(executor, parts.size(), [&](size_t index) {
+    const SegmentPart& part = manifest.parts(static_cast<int>(index));
+    const std::string file_name = GetPartFileName(GetName(manifest), static_cast<int>(index));
     const Buffer content = disk.ReadFile(file_name);
-    VerifyDigest(content.AsText(), manifest.parts(index).digest(), file_name);
-    std::ranges::move(SplitBuffers(content, manifest.parts(index).buffer_sizes()),
-                      std::back_inserter(buffers));
-  }
+    VerifyDigest(content.AsText(), part.digest(), file_name);
+    parts[index] = SplitBuffers(content, part.buffer_sizes());
+  });
+  std::vector<Buffer> buffers;
+  for (std::vector<Buffer>& part : parts) std::ranges::move(part, std::back_inserter(buffers));
   return buffers;
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/executor.h"
 #include "storage/disk.h"
 #include "worker/store/segment_manifest.pb.h"
 
@@ -33,7 +34,8 @@ Buffer EncodeSegmentManifest(const SegmentManifest& manifest);
 // Returns the manifests that `release` wrote and whose parts exist. Deletes all other files.
 std::vector<SegmentManifest> ScanSegmentFiles(Disk& disk, const std::string& release);
 
-std::vector<Buffer> ReadSegmentFiles(Disk& disk, const SegmentManifest& manifest);
+std::vector<Buffer> ReadSegmentFiles(Disk& disk, const SegmentManifest& manifest,
+                                     Executor& executor);
 void RemoveSegmentFiles(Disk& disk, const std::string& name);
 
 }  // namespace dsgd

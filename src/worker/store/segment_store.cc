@@ -171,8 +171,8 @@ void SegmentStore::LoadEntry(const std::string& name, const BufferCallback& deco
   }));
   RunInBackground(
       executor_, loop_,
-      [&cache = disk_.GetCache(), manifest = entry->manifest, decode] {
-        decode(ReadSegmentFiles(cache, manifest));
+      [&cache = disk_.GetCache(), &executor = executor_, manifest = entry->manifest, decode] {
+        decode(ReadSegmentFiles(cache, manifest, executor));
       },
       scope_.Bind([this, name, entry, pending](const std::optional<Error>& error) {
         loading_bytes_ -= entry->byte_count;
