@@ -59,8 +59,11 @@ void SegmentState::BeginStripe(uint32_t index) {
   Stripe& stripe = stripes_[index];
   if (restores_rows_) stripe.rows = pass_->RestoreStripe(data_->stripes[index]);
   stripe.packed_column = {};
-  stripe.rows.users.MakeUnique();
-  stripe.rows.items.MakeUnique();
+  // Final rows are views of the shards that are being written.
+  if (!spec_->has_final_rows) {
+    stripe.rows.users.MakeUnique();
+    stripe.rows.items.MakeUnique();
+  }
   pass_->BeginStripe(data_->stripes[index], stripe.rows);
   if (GetSchedule() == PassSchedule::kWaves) {
     stripe.packed_column = pass_->GetUserEpoch()->PackColumn(stripe.rows.items);

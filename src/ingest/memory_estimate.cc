@@ -224,18 +224,21 @@ uint64_t EstimateReplicaBytes(const JobSize& size) {
       rating_count, kPackedBytesPerRating -
                         (size.has_coarse_values ? 1 : std::min(size.rows.small_value_share, 1.0)));
   // The final shards copy the ids, and those of the stripes that are being encoded twice. By then
-  // the ratings are released, unless the version keeps them.
+  // the ratings are released, unless the version keeps them or the job is still being compared.
+  // No rows travel in a comparison.
   const uint64_t id_bytes = EstimateIdTextBytes(size);
   const uint64_t id_copy_bytes = ScaleCount(
       id_bytes, 1 + std::min(1.0, kEncodedStripeCount / static_cast<double>(stripe_count)));
-  return (size.keeps_known_items ? rating_bytes + id_copy_bytes
-                                 : std::max(rating_bytes, id_copy_bytes)) +
+  const uint64_t transit_bytes = EstimateTransitBytes(size, stop_count);
+  uint64_t released_bytes = size.previous_rank > 0 ? transit_bytes : rating_bytes;
+  if (size.keeps_known_items) released_bytes = 0;
+  return rating_bytes + id_copy_bytes - std::min(id_copy_bytes, released_bytes) +
          stripe_count * size.grid_size * sizeof(uint64_t) + row_bytes * (has_second_rows ? 2 : 1) +
          checkpoint_bytes +
          (size.is_warm_start && !size.compares_with_warm_start ? item_row_bytes : 0) +
          stop_count * kRouteBytesPerStop * (size.has_evaluation_routes ? 2 : 1) +
-         (size.keeps_known_items ? stop_count * sizeof(uint64_t) : 0) +
-         EstimateTransitBytes(size, stop_count) + EstimateSampleBytes(size) +
+         (size.keeps_known_items ? stop_count * sizeof(uint64_t) : 0) + transit_bytes +
+         EstimateSampleBytes(size) +
          GetShare(size, EstimateTrainedPairBytes(
                             size.rating_count, static_cast<uint64_t>(size.rows.item_text_bytes))) +
          EstimateRefitBytes(size) + id_bytes;

@@ -362,6 +362,7 @@ PassSpec StartComparison(PassSpec gated_pass, const ModelMetadata& previous,
   state.set_previous_global_bias(previous.global_bias);
   state.set_uses_compared_pairs(summary.holdout_user_fraction > 0 &&
                                 previous.dataset.holdout_user_fraction > 0);
+  gated_pass.has_final_rows = gated_pass.is_final;
   gated_pass.is_final = gated_pass.is_refit = false;
   gated_pass.comparison = state.SerializeAsString();
   return gated_pass;

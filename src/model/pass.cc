@@ -360,6 +360,7 @@ Buffer PassSpec::Encode() const {
   message.set_is_refit(is_refit);
   if (solved_side) message.set_solves_users(solved_side == Side::kUsers);
   message.set_ranks_items(ranks_items);
+  message.set_has_final_rows(has_final_rows);
   message.set_comparison(comparison);
   message.set_initialization_pass(initialization_pass);
   return Buffer::CopyFrom(message.SerializeAsString());
@@ -383,7 +384,8 @@ PassSpec PassSpec::Decode(const Buffer& encoded) {
           message.has_solves_users()
               ? std::optional(message.solves_users() ? Side::kUsers : Side::kItems)
               : std::nullopt,
-          message.ranks_items()};
+          message.ranks_items(),
+          message.has_final_rows()};
 }
 
 size_t GetRowBytes(const TrainingOptions& options) { return RowLayout(options.rank).row_bytes; }

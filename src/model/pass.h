@@ -48,6 +48,9 @@ struct PassSpec {
   // Set in an epoch that writes the rows of only this side (Pass::GetUserEpoch, GetItemEpoch).
   std::optional<Side> solved_side;
   bool ranks_items = false;  // Whether RankStripe is called.
+  // This pass and all later ones only read the rows. With is_final set, a copy of it encodes the
+  // model's shards, so they can be written while it runs.
+  bool has_final_rows = false;
 };
 
 // Returns the bytes of a row: the factors, the bias and the adaptive step state. Rows hold no

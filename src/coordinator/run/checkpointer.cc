@@ -54,7 +54,11 @@ void Checkpointer::StartPass(const RunState& state, const PassSpec& spec,
     pending_.set_pass_digest(pass_digest.ToHex());
     collector_ = ShardCollector(blobs_, spec.index, pass_digest);
   }
-  if (spec.index == state.next_pass()) deletion_suspension_ = {};
+  if (spec.has_final_rows && !spec.is_final) {
+    deletion_suspension_ = blobs_.SuspendDeletion();
+  } else if (spec.index == state.next_pass()) {
+    deletion_suspension_ = {};
+  }
 }
 
 void Checkpointer::AddReport(const std::string& worker, proto::job::SavedShards report,

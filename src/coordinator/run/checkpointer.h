@@ -66,7 +66,8 @@ class Checkpointer {
   std::vector<std::pair<std::string, proto::job::SavedShards>> reports_;
   ReleaseHandle checkpoint_reference_;
   ReleaseHandle fallback_reference_;
-  ReleaseHandle deletion_suspension_;  // Until a new leader knows what workers are saving.
+  // Until a new leader knows what workers are saving, and while they save ahead of the final pass.
+  ReleaseHandle deletion_suspension_;
 };
 
 }  // namespace dsgd

@@ -138,11 +138,8 @@ void Replica::FollowOrder(const PassOrder& order) {
   // After the snapshot of a finished pass, the engine is still creating it.
   if (LendsSegment(schedule_) && !lent_) return;
   if (pass) ReleaseUnneededData(order.spec);
-  if ((order.is_checkpoint || order.spec.is_final) && pass && !saver_->HasSaved(index)) {
-    saver_->StartStep(order, engine_);
-  } else if (!order.spec.is_final) {
-    StartPass(order);
-  }
+  if (pass && saver_->TryStartStep(order, engine_)) return;
+  if (!order.spec.is_final) StartPass(order);
 }
 
 // Every active replica has finished the previous pass, and later ones start from their snapshots.

@@ -33,8 +33,7 @@ ShardSaver::ShardSaver(ShardSaverContext context) : context_(std::move(context))
 void ShardSaver::EncodeBatch() {
   scope_.CancelAll();
   const uint32_t first = digests_.size();
-  const uint32_t count =
-      mode_ == Mode::kQueue ? context_.stripe_count : GetCheckpointBatchSize(context_.stripe_count);
+  const uint32_t count = GetCheckpointBatchSize(context_.stripe_count);
   const auto batch = std::make_shared<Batch>();
   const auto encode = [batch, first, count, encode_shards = context_.encode_shards,
                        &executor = context_.executor] {

@@ -36,7 +36,7 @@ struct ShardSaverContext {
 // previous one is on disk. If a batch times out, training does not wait for the others: they are
 // queued in memory if can_copy_rows, and otherwise left to the other replicas. A whole
 // checkpoint is left to them while shards of an earlier one are queued, which bounds the queue.
-// Final shards replace the rows, so they need no batches.
+// Final shards replace the rows, so their batches do not wait for the disk.
 class ShardSaver {
  public:
   explicit ShardSaver(ShardSaverContext context);

@@ -1,0 +1,81 @@
+// A job writes its final shards while it is compared with the previous version.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "blob/blob_names.h"
+#include "simulation/script.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+using proto::run::RunState;
+
+void CreateComparedJobs(Scenario& scenario) {
+  JobRequest& request = scenario.jobs.front().request;
+  request.options.epochs = 2;
+  request.options.validation_fraction = 0.3;
+  request.input.validation_inputs.clear();
+  request.quality_gate.max_shrinkage = 1;
+  request.quality_gate.max_regression = 1e6;
+  request.keep_versions = 2;
+  JobPlan second = scenario.jobs.front();
+  second.request.request_id += "-second";
+  second.request.options.epochs = 3;
+  second.submit_delay += 5s;
+  scenario.jobs.push_back(std::move(second));
+}
+
+std::set<Digest> ListBlobs(const Script& script, const std::string& worker) {
+  const auto sizes = GetBlobSizes(script.cluster.FindProcess(worker)->blob_files.ListFiles());
+  return {std::views::keys(sizes).begin(), std::views::keys(sizes).end()};
+}
+
+// Returns once the owner of segment 2 has a blob of the second job, before the final pass.
+void WaitForEarlyShard(const Script& script) {
+  const RunState& state = script.history.state;
+  script.WaitUntil([&] { return script.history.jobs.size() == 2 && state.epochs_committed() == 3; },
+                   "the last epoch of the second job");
+  const std::string owner = script.ListMembers(2).front();
+  const size_t blob_count = ListBlobs(script, owner).size();
+  // The leader plans each pass in a task, so unreferenced blobs have the time to be deleted.
+  script.cluster.FindProcess(script.cluster.GetLeaderName())->loop.SetMaxTaskDelay(20s);
+  script.WaitUntil([&] { return ListBlobs(script, owner).size() > blob_count; }, "a shard");
+  ASSERT_NE(state.timer(), RunState::COMMIT);
+}
+
+// Shards that were deleted would be saved again only after 30 s.
+void ExpectPromptCommit(const Script& script) {
+  const Json& status = script.history.jobs.rbegin()->second.final_status;
+  script.WaitUntil([&] { return !status.is_null(); }, "the end of the second job");
+  EXPECT_EQ(status.at("state"), "committed");
+  EXPECT_EQ(status.at("attempt"), 1);
+  EXPECT_LT(status.at("seconds").at("commit"), 15);
+}
+
+TEST(EarlyShards, StayUntilTheCommit) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        WaitForEarlyShard(script);
+        ExpectPromptCommit(script);
+      },
+      CreateComparedJobs);
+}
+
+TEST(EarlyShards, SurviveACrashOfTheLeaderAndTheOwner) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        WaitForEarlyShard(script);
+        script.faults.CrashFor(script.ListMembers(2).front(), 60s);
+        script.faults.CrashFor(script.cluster.GetLeaderName(), 5s);
+        for (const std::string& name : script.cluster.meta_names) {
+          if (auto* process = script.cluster.FindProcess(name)) process->loop.SetMaxTaskDelay(8s);
+        }
+        ExpectPromptCommit(script);
+      },
+      CreateComparedJobs);
+}
+
+}  // namespace
+}  // namespace dsgd
