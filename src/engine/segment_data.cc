@@ -11,11 +11,12 @@
 #include "base/proto.h"
 #include "base/validation.h"
 #include "engine/engine.pb.h"
+#include "model/trends/item_trend.h"
 
 namespace dsgd {
 namespace {
 
-constexpr uint32_t kFormatVersion = 9;
+constexpr uint32_t kFormatVersion = 10;
 
 // Calls visit(buffer) for each buffer of `data`, in the order of the encoding.
 template <typename Data, typename Visitor>
@@ -46,6 +47,7 @@ void VisitBuffers(Data& data, const Visitor& visit) {
                          &stripe.alignment_shard,
                          &stripe.ranked_users,
                          &stripe.new_items,
+                         &stripe.item_trends,
                          &stripe.user_groups}) {
       visit(*buffer);
     }
@@ -106,6 +108,9 @@ void ValidateLayout(const SegmentData& data) {
     RequireValid(stripe.user_groups.size() ==
                      (data.summary.groups.empty() ? 0 : stripe.GetUserCount() * sizeof(GroupIndex)),
                  kSegmentSubject, "number of user groups");
+    RequireValid(stripe.item_trends.size() ==
+                     (data.summary.has_trends ? stripe.GetItemCount() * sizeof(ItemTrend) : 0),
+                 kSegmentSubject, "number of item trends");
     stripe.training.ValidateLayout(data.grid.size);
     stripe.validation.ValidateLayout(data.grid.size);
     stripe.refit.ValidateLayout(data.grid.size);

@@ -23,7 +23,7 @@ constexpr uint64_t kIngestBytesPerThread = 16 << 20;
 constexpr uint64_t kIngestNetworkBytes = 64 << 20;
 constexpr uint64_t kMaxBufferBytesPerRating = 24;
 constexpr uint64_t kIngestBytesPerUser = 64;
-constexpr uint64_t kIngestBytesPerItem = 72;
+constexpr uint64_t kIngestBytesPerItem = 76;
 constexpr double kMovedUserShare = 0.05;
 // The id and the rating count of a row.
 constexpr uint64_t kRowMetadataBytes = 16;

@@ -77,8 +77,10 @@ PairRules GetPairRules(const SourceSpec& spec) {
   const TimeWindow window = TimeWindow::FromOptions(options);
   rules.validation_after = window.validation_after;
   if (IsValidatedByRanking(spec.objective)) {
-    rules.recent_since =
-        std::min(window.until, window.validation_after) - kRecentDayCount * kMicrosecondsPerDay;
+    const RowTime end = std::min(window.until, window.validation_after);
+    rules.recent_since = end - kRecentDayCount * kMicrosecondsPerDay;
+    rules.latest_since =
+        end - std::max(options.until ? window.until - end : 0, kMicrosecondsPerDay);
   }
   if (!options.user_groups.empty()) {
     rules.newest_since =

@@ -66,6 +66,8 @@ struct PairRules {
   bool has_until = false;
   // For plays: the last kRecentDayCount days of the training rows start here, if their end is set.
   std::optional<RowTime> recent_since;
+  // With recent_since: the start of their last day, or of as long a period as is held out.
+  RowTime latest_since = INT64_MAX;
   // With groups: the start of the last day before `until`, or else of the validation rows.
   std::optional<RowTime> newest_since;
   RowTime validation_after = INT64_MAX;  // The source applies it to the rows that it reads.

@@ -34,6 +34,7 @@ void to_json(Json& json, const DatasetSummary& summary) {
   if (!summary.groups.empty())
     json.update({{"groups", summary.groups}, {"group_sample_count", summary.group_sample_count}});
   if (summary.holdout_user_fraction > 0) DSGD_WRITE_FIELD(holdout_user_fraction)
+  if (summary.has_trends) DSGD_WRITE_FIELD(has_trends)
 #define DSGD_WRITE_IF_SET(field) \
   if (summary.field) json[#field] = *summary.field;
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_WRITE_IF_SET, DSGD_NULLABLE_SUMMARY_FIELDS))
@@ -47,6 +48,7 @@ void from_json(const Json& json, DatasetSummary& summary) {
   DSGD_READ_OPTIONAL_FIELD(groups)
   DSGD_READ_OPTIONAL_FIELD(group_sample_count)
   DSGD_READ_OPTIONAL_FIELD(holdout_user_fraction)
+  DSGD_READ_OPTIONAL_FIELD(has_trends)
 #define DSGD_READ_IF_SET(field) \
   if (json.contains(#field)) json[#field].get_to(summary.field.emplace());
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_READ_IF_SET, DSGD_NULLABLE_SUMMARY_FIELDS))

@@ -86,6 +86,7 @@ struct DatasetSummary {
   // The share of the users in a sampled holdout (model/held_out_users.h), or 0 without one. With
   // one, `refit` is empty, and the statistics above include the later rows of the other users.
   double holdout_user_fraction = 0;
+  bool has_trends = false;  // It is a log of plays whose end is set (model/trends/item_trend.h).
 };
 
 void to_json(Json& json, const DatasetSummary& summary);
@@ -140,6 +141,7 @@ struct StripeData {
   Buffer sampled_pairs;  // SampledPair[] whose item is in the home column, by (slot, item).
   Buffer ranked_users;   // RankedUser[], like sampled_users. Only for plays.
   Buffer new_items;      // uint32_t[]: the home column's new items (model/recent_popularity.h).
+  Buffer item_trends;    // ItemTrend[], by item. Empty unless DatasetSummary::has_trends.
   Buffer user_groups;    // GroupIndex[], by user index. Empty if the job has no groups.
   // The rows of a warm start or checkpoint, as a shard (model/shard.h) whose ids are a subsequence
   // of this stripe's user ids and item ids. Empty if training starts from random rows.

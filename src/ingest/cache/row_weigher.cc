@@ -46,9 +46,8 @@ RecordedRowWeigher::RecordedRowWeigher(const CachePlan& plan, const SnapshotHead
 RecordedRowWeigher::RowClass RecordedRowWeigher::ClassifyRows(ValueKind series,
                                                               RowTime time) const {
   const bool is_validation = (series & kValidationSeries) != 0 || time >= rules_.validation_after;
-  const bool is_recent = !is_validation && rules_.recent_since && time >= *rules_.recent_since;
-  RowClass result = {.value_kind = series | (is_validation ? kValidationSeries : 0) |
-                                   (is_recent ? kRecentRow : kWholeRow),
+  series |= is_validation ? kValidationSeries : 0;
+  RowClass result = {.value_kind = series | GetAgeTerm(rules_, series, time),
                      .is_decayed = rules_.half_life && (is_refit_ || !is_validation),
                      .is_newest = rules_.newest_since && time >= *rules_.newest_since};
   if (result.is_decayed) result.weight = RowDecay(*rules_.half_life).ComputeWeight(time);
@@ -71,7 +70,8 @@ RecordedRowWeigher::RowSums RecordedRowWeigher::GetRowSums(const std::optional<R
   const uint64_t counts = row_class->is_newest ? RowSums::kNewestRow : 0;
   if ((kind & ~kTermMask) != plain_series_) return {0, counts + RowSums::kOtherRow};
   return {row_class->weight.Apply(value),
-          counts + ((kind & kTermMask) != kRecentRow ? RowSums::kOldRow : 0)};
+          counts + ((kind & kTermMask) == kWholeRow ? RowSums::kOldRow : 0) +
+              ((kind & kTermMask) != kLatestRow ? RowSums::kEarlierRow : 0)};
 }
 
 [[gnu::always_inline]] inline bool RecordedRowWeigher::AppendPairRows(const PairRows& pairs,
@@ -167,7 +167,9 @@ PlainPairs RecordedRowWeigher::SumPlainPairs(const PairRows& pairs,
     first = end;
     const uint64_t is_other =
         (static_cast<uint32_t>(counts) >= RowSums::kOtherRow ? 1 : 0) | items[pair] % 2;
-    plain_pairs[plain_count] = {sum, items[pair], static_cast<uint16_t>(counts) != 0};
+    const int inverted_age = (static_cast<uint16_t>(counts) != 0 ? 1 : 0) |
+                             (static_cast<uint16_t>(counts / RowSums::kEarlierRow) != 0 ? 2 : 0);
+    plain_pairs[plain_count] = {sum, items[pair], static_cast<uint16_t>(inverted_age)};
     plain_indices[plain_count] = other_indices[other_count] = pair;
     const uint64_t bits = std::bit_cast<uint64_t>(std::abs(sum)) & (is_other - 1);
     largest = bits > largest_bits ? plain_count : largest;

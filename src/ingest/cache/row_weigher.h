@@ -46,7 +46,8 @@ class RecordedRowWeigher {
     static constexpr uint64_t kOldRow = 1;
     static constexpr uint64_t kOtherRow = 1
                                           << 16;  // It is not in plain_series_, and adds no value.
-    static constexpr uint64_t kNewestRow = uint64_t{1} << 32;
+    static constexpr uint64_t kEarlierRow = uint64_t{1} << 32;  // It is not of kLatestRow.
+    static constexpr uint64_t kNewestRow = uint64_t{1} << 48;
 
     double value = 0;
     uint64_t counts = 0;

@@ -81,10 +81,8 @@ GroupedRatings DropRarePairs(GroupedRatings previous, RoundContext& context, Rou
     std::erase_if(group.active_users, [&](uint32_t user) {
       const bool is_rare_user = group.CountUserPairs(user) < facts.pair_rules.min_user_pairs;
       const auto is_rare = [&](ItemValue pair) { return is_rare_user || is_rare_item[pair.item]; };
-      UserTraits& traits = group.traits[user];
-      traits.recent_count -= std::ranges::count_if(
-          group.training.GetRatings(user).first(traits.recent_count), is_rare);
-      for (UserRatings* ratings : {&group.training, &group.refit, &group.added})
+      group.RemoveTrainingPairsIf(user, is_rare);
+      for (UserRatings* ratings : {&group.refit, &group.added})
         ratings->RemoveRatingsIf(user, is_rare);
       return group.CountUserPairs(user) == 0;
     });

@@ -114,10 +114,7 @@ void HoldOutComparedPairs(const HoldoutSample& sample, const SharedIdTable& item
       const std::span<ItemValue> training = group.training.GetRatings(user);
       if (!std::ranges::all_of(training, is_compared)) {
         std::ranges::copy_if(training, std::back_inserter(compared), is_compared);
-        UserTraits& traits = group.traits[user];
-        traits.recent_count -=
-            std::ranges::count_if(training.first(traits.recent_count), is_compared);
-        group.training.RemoveRatingsIf(user, is_compared);
+        group.RemoveTrainingPairsIf(user, is_compared);
         const ChangedPairs changes(group.refit.GetRatings(user));
         changes.UpdateValues(compared);
         std::ranges::copy_if(compared, std::back_inserter(unchanged),

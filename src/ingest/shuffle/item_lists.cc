@@ -3,6 +3,8 @@
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
+#include <functional>
+#include <span>
 
 #include "ingest/shuffle/bit_stream.h"
 #include "ingest/shuffle/id_table.h"
@@ -35,7 +37,15 @@ class ListMerger {
       AddItem({IdView::FromUnsigned(ids.ReadNext(bits)), bits.ReadNumber(kCountOrder)});
     }
     reader.ReadBytes(bits.GetReadByteCount());
-    while (!reader.IsAtEnd()) AddItem(reader.ReadCountedId());
+    for (ByteReader others(reader.ReadBytes(reader.ReadUint32())); !others.IsAtEnd();)
+      AddItem(others.ReadCountedId());
+    if (!reader.IsAtEnd()) {
+      BitReader recencies(reader.GetRemainingBytes());
+      for (const uint32_t index : std::span(merged_.indices).subspan(merged_.list_offsets.back()))
+        sums_[index].recency += recencies.ReadNumber(0);
+      reader.ReadBytes(recencies.GetReadByteCount());
+      RequireValid(reader.IsAtEnd(), kIngestSubject, "number of recencies");
+    }
     while (!added_items.IsAtEnd()) {
       const CountedId item = added_items.ReadCountedId();
       const auto index = table_.Find(item.id, item.id.ComputeHash(hash_key_));
@@ -56,6 +66,7 @@ class ListMerger {
       merged_.ids.Append(ids[index]);
       merged_.counts.push_back(sums_[index].training_code / ListedCounts::kTrainingUnit);
       merged_.is_old.push_back((sums_[index].training_code & ListedCounts::kOldFlag) != 0);
+      merged_.recencies.push_back(sums_[index].recency);
       merged_.added_counts.push_back(sums_[index].added_count);
     }
     for (uint32_t& index : merged_.indices) index = ranks[index];
@@ -117,9 +128,10 @@ std::map<uint32_t, std::string_view> IndexPiecesBySource(const Pieces& pieces,
 void ItemListWriter::AppendItem(const IdView& id, ListedCounts counts) {
   const uint64_t code = counts.training_code;
   if (id.kind == IdKind::kUnsigned && id.bits < kPackedIdLimit && code < kPackedCountLimit) {
-    packed_items_.push_back(id.bits * kPackedCountLimit + code);
+    packed_items_.push_back({.value = counts.recency, .key = id.bits * kPackedCountLimit + code});
   } else {
     other_items_.AppendCountedId(id, code);
+    other_recencies_.push_back(counts.recency);
   }
   if (counts.added_count > 0) added_items_.AppendCountedId(id, counts.added_count);
 }
@@ -127,7 +139,9 @@ void ItemListWriter::AppendItem(const IdView& id, ListedCounts counts) {
 void ItemListWriter::WriteList(ByteWriter& list) {
   list.AppendUint32(shared_items_.size());
   BitWriter bits(list.Reserve(shared_items_.size() * 2 * kMaxPackedItemBytes));
-  for (const auto [training_code, added_count] : shared_items_) {
+  std::vector<uint64_t> recencies;
+  for (const auto [training_code, added_count, recency] : shared_items_) {
+    if (training_code > 0 || added_count > 0) recencies.push_back(recency);
     bits.WriteNumber(2 * training_code + (added_count > 0 ? 1 : 0), kCountOrder + 1);
     if (added_count > 0) bits.WriteNumber(added_count, 0);
   }
@@ -136,13 +150,21 @@ void ItemListWriter::WriteList(ByteWriter& list) {
   list.AppendUint32(added_items_.size());
   list.AppendBytes(added_items_.GetBytes());
   list.AppendUint32(packed_items_.size());
-  bits = BitWriter(list.Reserve(packed_items_.size() * kMaxPackedItemBytes + other_items_.size()));
+  bits = BitWriter(list.Reserve(packed_items_.size() * kMaxPackedItemBytes));
   GapCoder ids;
-  for (const uint64_t item : packed_items_) {
+  for (const auto [recency, item] : packed_items_) {
+    recencies.push_back(recency);
     ids.WriteNext(item / kPackedCountLimit, bits);
     bits.WriteNumber(item % kPackedCountLimit, kCountOrder);
   }
-  list.Commit(std::ranges::copy(other_items_.GetBytes(), bits.GetEnd()).out);
+  list.Commit(bits.GetEnd());
+  list.AppendUint32(other_items_.size());
+  list.AppendBytes(other_items_.GetBytes());
+  recencies.insert(recencies.end(), other_recencies_.begin(), other_recencies_.end());
+  if (std::ranges::all_of(recencies, std::logical_not())) return;
+  bits = BitWriter(list.Reserve(recencies.size() * kMaxPackedItemBytes));
+  for (const uint64_t recency : recencies) bits.WriteNumber(recency, 0);
+  list.Commit(bits.GetEnd());
 }
 
 ItemBucket MergeItemLists(const std::map<uint32_t, std::string_view>& lists,

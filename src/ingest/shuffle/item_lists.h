@@ -3,6 +3,8 @@
 // worker of the stripe that has the bucket's index.
 #pragma once
 
+#include <hwy/base.h>
+
 #include <cstdint>
 #include <map>
 #include <string_view>
@@ -11,6 +13,7 @@
 #include "base/id.h"
 #include "ingest/shuffle/bundle.h"
 #include "ingest/shuffle/byte_stream.h"
+#include "model/trends/item_trend.h"
 
 namespace dsgd::shuffle {
 
@@ -32,6 +35,7 @@ struct ListedCounts {
 
   uint64_t training_code = 0;  // The training ratings times kTrainingUnit, plus the flags.
   uint64_t added_count = 0;    // Pairs of RatingGroup::added.
+  uint64_t recency = 0;        // As in RecencySums.
 };
 
 // The ids of a bucket that its worker knows before the lists arrive (item_id_exchange.h).
@@ -43,8 +47,9 @@ struct SharedIds {
 
 // Encodes one list: a 32-bit count and that many shared items as bit-coded counts, a 32-bit size
 // and that many bytes of counted ids for the other items' added pairs, a 32-bit count and that many
-// items as gaps and bit-coded counts, and a counted id for each item whose id or count is too large
-// for that.
+// items as gaps and bit-coded counts, a 32-bit size and that many bytes of counted ids for the
+// items whose id or count is too large for that, and the bit-coded recency of each listed item
+// unless all are 0.
 class ItemListWriter {
  public:
   // Call it for none or all of the items in the source's bitmap of SharedIds, in that order. An
@@ -56,18 +61,24 @@ class ItemListWriter {
 
  private:
   std::vector<ListedCounts> shared_items_;
-  std::vector<uint64_t> packed_items_;
+  std::vector<hwy::K64V64> packed_items_;  // The value is the recency.
   ByteWriter other_items_;
+  std::vector<uint64_t> other_recencies_;
   ByteWriter added_items_;
 };
 
 struct MergedItems {
   // Returns the number of the item's pairs in the final model.
   uint64_t CountPairs(size_t item) const { return counts[item] + added_counts[item]; }
+  // `adds_later_pairs` says whether the added pairs are those from validation_after on.
+  RecencySums GetRecencySums(size_t item, bool adds_later_pairs) const {
+    return {counts[item], recencies[item], adds_later_pairs ? added_counts[item] : 0};
+  }
 
   IdColumn ids;  // In (hash, id) order. A shared id may be in no list.
   std::vector<uint64_t> counts;
   std::vector<uint64_t> added_counts;
+  std::vector<uint64_t> recencies;
   std::vector<bool> is_old;  // In any list.
   // For each record of the input lists, in order, its index in `ids`.
   std::vector<uint32_t> indices;

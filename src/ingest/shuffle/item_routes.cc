@@ -14,8 +14,8 @@ namespace {
 
 // A reply is a 32-bit count, that many stops, as many EvaluationHops if the job has evaluation
 // routes, a 32-bit count, that many columns, a 32-bit count, that many bytes from
-// BucketBitmapWriter, and for each stop in a home column a counted id and
-// the 32-bit count of its added pairs. The id's count is training_count << 1 | is_old.
+// BucketBitmapWriter, and for each stop in a home column a counted id, the 32-bit count of its
+// added pairs and its ItemTrend. The id's count is training_count << 1 | is_old.
 struct RouteStop {
   // The column is the reply's next one. Otherwise it has the bucket's index, as most do.
   uint16_t has_other_column : 1;
@@ -39,6 +39,7 @@ struct StopColumn {
 struct HomeItem {
   CountedId training;
   uint32_t added_count;
+  ItemTrend trend;
 };
 
 struct EvaluationHops {
@@ -283,8 +284,9 @@ class RouteBuilder {
           evaluation_next_hops_[position] = reply.evaluation_hops[index].next_hop;
         }
         if (column >= first_home_ && column < first_home_ + home_count_) {
-          home_items_[position - offsets_[first_home_]] = {reply.home_items.ReadCountedId(),
-                                                           reply.home_items.ReadUint32()};
+          home_items_[position - offsets_[first_home_]] = {
+              reply.home_items.ReadCountedId(), reply.home_items.ReadUint32(),
+              ReadArray<ItemTrend>(reply.home_items, 1)[0]};
         }
       }
     }
@@ -318,7 +320,8 @@ class RouteBuilder {
     HomeColumn& column = result_.home_columns[index];
     column.ids.reserve(items.size());
     column.rating_counts.reserve(items.size());
-    for (const auto& [item, added_count] : items) {
+    for (const auto& [item, added_count, trend] : items) {
+      column.trends.push_back(trend);
       if (item.count % 2 == 0) column.new_items.push_back(column.ids.size());
       column.ids.Append(item.id);
       column.rating_counts.push_back(item.count / 2);
@@ -346,7 +349,7 @@ class RouteBuilder {
 
 void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const Partition& columns,
                const HeadSelector& head, const TrainingOptions& options, bool has_evaluation_routes,
-               const Outbox& outbox) {
+               const RecencySums& all_items, const Outbox& outbox) {
   const uint64_t hash_key = GetHashKey(options.seed, Side::kItems);
   const uint32_t max_hop = options.rotation == Rotation::kWholeColumn ? 1 : kMaxHopCount;
   const ListingSegments listing(items);
@@ -378,6 +381,9 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
     replies[home].home_items.AppendCountedId(
         id, training_count * 2 + (items.items.is_old[item] ? 1 : 0));
     replies[home].home_items.AppendUint32(items.items.CountPairs(item) - training_count);
+    const ItemTrend trend = ItemTrend::Compute(
+        items.items.GetRecencySums(item, all_items.later_pair_count > 0), all_items);
+    replies[home].home_items.AppendBytes({reinterpret_cast<const char*>(&trend), sizeof(trend)});
     const uint32_t column_code = column + (training_count == 0 ? kNewItemFlag : 0);
     PlanRoute(listing.GetListings(item), home, grid.segment_count, max_hop, route);
     if (has_evaluation_routes) PlanEvaluationRoute(grid.segment_count, max_hop, route);

@@ -45,9 +45,10 @@ bool PairMerger::AreDistinctTrainingRows(std::span<const LoggedRow> rows) {
   const size_t mask = (size_t{1} << bit_count) - 1;
   uint32_t* const slots = slots_.data();
   const uint32_t base = base_;
+  const ValueKind max_value_kind = needs_weights_ ? kWholeRow : kLatestRow;
   uint32_t position = base;
   for (const LoggedRow& row : rows) {
-    if (row.value_kind != kWholeRow && row.value_kind != kRecentRow) return false;
+    if (row.value_kind > max_value_kind) return false;
     size_t slot = GetHomeSlot(row.item, 0, bit_count);
     for (; slots[slot] >= base; slot = (slot + 1) & mask) {
       if (rows[slots[slot] - base].item == row.item) return false;
@@ -59,7 +60,7 @@ bool PairMerger::AreDistinctTrainingRows(std::span<const LoggedRow> rows) {
 
 [[gnu::always_inline]] inline void PairMerger::AddRow(const LoggedRow& row, PairSum& sum) const {
   const ValueKind term = row.value_kind & kTermMask;
-  sum.is_recent &= term == kRecentRow;
+  sum.age &= term;
   if (term != kWeightSum) sum.value.Add(row.value);
   if (needs_weights_ && term != kValueSum) sum.weight.Add(term == kWholeRow ? 1 : row.value);
 }
@@ -115,8 +116,7 @@ void PairMerger::CompactRows(std::span<const LoggedRow> rows, const RunConsumer&
 }
 
 void PairMerger::AppendTerms(PairSum& sum) {
-  if (!needs_weights_)
-    return AppendParts(sum.item, sum.value, terms_[sum.is_recent ? kRecentRow : kWholeRow]);
+  if (!needs_weights_) return AppendParts(sum.item, sum.value, terms_[sum.age]);
   terms_[kWholeRow].push_back({sum.item, sum.value.ExtractLeadingPart()});
   sum.weight.Add(-1);
   if (sum.value.GetValue() != 0) AppendParts(sum.item, sum.value, terms_[kValueSum]);

@@ -19,8 +19,8 @@ struct PairSum {
   uint32_t item;  // As in a log.
   ValueKind series;
   ExactSum value;
-  ExactSum weight;        // 0 unless the objective averages.
-  bool is_recent = true;  // All rows are of kRecentRow.
+  ExactSum weight;           // 0 unless the objective averages.
+  uint8_t age = kLatestRow;  // A Term. Only for plays.
 };
 
 class PairMerger {

@@ -88,6 +88,8 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
   facts.pair_rules.min_user_pairs = assignment.min_user_pairs();
   facts.pair_rules.has_until = assignment.has_until();
   if (assignment.has_recent_since()) facts.pair_rules.recent_since = assignment.recent_since();
+  facts.pair_rules.latest_since = assignment.latest_since();
+  facts.summary.has_trends = assignment.has_recent_since();
   if (assignment.has_newest_since()) facts.pair_rules.newest_since = assignment.newest_since();
   if (assignment.has_half_life()) {
     RequireValid(assignment.half_life() > 0, kIngestSubject, "half-life");

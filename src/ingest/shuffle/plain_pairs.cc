@@ -40,7 +40,7 @@ PlainPairSummer::Result PlainPairSummer::SumRows(std::span<const LoggedRow> rows
     }
     pair.sum = sum;
     pair.item = row.item;
-    pair.has_old_row |= (row.value_kind & kTermMask) != kRecentRow ? 1 : 0;
+    pair.inverted_age |= ~row.value_kind & kTermMask;
     pair.is_excluded |= ((row.value_kind & ~kTermMask) != series ? 1 : 0) | (row.item & 1);
   });
   // The bits of magnitudes are ordered like their values.

@@ -12,8 +12,8 @@ namespace dsgd::shuffle {
 // It is not held out.
 struct PlainPair {
   double sum = 0;
-  uint32_t item = 0;         // As in a log.
-  uint16_t has_old_row = 0;  // One that is not of kRecentRow.
+  uint32_t item = 0;          // As in a log.
+  uint16_t inverted_age = 0;  // The complement of its Term, so that a new pair is all zeros.
   uint16_t is_excluded = 0;
 };
 

@@ -22,7 +22,7 @@ struct RoleSums {
   double value = 0;
   double rating = 0;  // Of kRatingSeries.
   double weight = 0;
-  bool is_recent = true;
+  ValueKind age = kLatestRow;
 };
 
 struct PairRoles {
@@ -59,8 +59,7 @@ class GroupBuilder {
                         return IsHeldOut(row.item) || (row.value_kind & kValidationSeries) != 0;
                       });
     if (!plain_pairs && !has_refit_rows_ && merger_.AreDistinctTrainingRows(rows)) {
-      for (const LoggedRow& row : rows)
-        AddInputPair(row.item, row.value, row.value_kind == kRecentRow);
+      for (const LoggedRow& row : rows) AddInputPair(row.item, row.value, row.value_kind);
       group_.input_pair_count += rows.size();
     } else {
       PlainPairSummer::Result summed = {plain_pairs.value_or(PlainPairs()), rows};
@@ -85,7 +84,7 @@ class GroupBuilder {
       refit_.clear();
       added_.clear();
       training_end_ = training_.data();
-      group_.traits.back().recent_count = 0;
+      group_.traits.back().recent_count = group_.traits.back().latest_count = 0;
     }
     const std::span training(training_.data(), training_end_);
     if (rules_.has_rating_weights) {
@@ -134,12 +133,16 @@ class GroupBuilder {
     });
   }
 
-  void AddInputPair(uint32_t logged_item, float value, bool is_recent) {
+  void AddInputPair(uint32_t logged_item, float value, ValueKind age) {
     if (IsHeldOut(logged_item)) [[unlikely]] {
       return AddValidationPair(logged_item, value);
     }
     *training_end_++ = {logged_item / 2, value};
-    if (is_recent) std::swap(training_[group_.traits.back().recent_count++], training_end_[-1]);
+    if (age == kWholeRow) return;
+    UserTraits& traits = group_.traits.back();
+    ItemValue& recent_pair = training_[traits.recent_count++];
+    std::swap(recent_pair, training_end_[-1]);
+    if (age == kLatestRow) std::swap(recent_pair, training_[traits.latest_count++]);
   }
 
   void AddValidationPair(uint32_t logged_item, float value) {
@@ -156,7 +159,7 @@ class GroupBuilder {
                                                                : roles.input;
       const double scale = ComputeScale(sum.series, pair_scale);
       role.has_rows = true;
-      role.is_recent &= sum.is_recent;
+      role.age &= sum.age;
       ((sum.series & kRatingSeries) != 0 ? role.rating : role.value) +=
           sum.value.GetValue() * scale;
       role.weight += sum.weight.GetValue() * scale;
@@ -195,7 +198,7 @@ class GroupBuilder {
       return AddValidationPair(item, value);
     }
     if (is_rescaled && !IsHeldOut(item)) input = SumRoles(sums, training_scale_).input;
-    AddInputPair(item, MergeSums(item, input), input.is_recent);
+    AddInputPair(item, MergeSums(item, input), sums_values_ ? input.age : ValueKind{kWholeRow});
     group_.overlapping_validation_pair_count += validation.has_rows ? 1 : 0;
     if (rules_.has_rating_weights && !IsHeldOut(item))
       decays_.push_back(SumDecays(sums, kValidationSeries));
@@ -215,10 +218,14 @@ class GroupBuilder {
     uint32_t recent_count = group_.traits.back().recent_count;
     for (const PlainPair& pair : pairs) {
       // A recent pair takes the place of the first older one, without a branch.
-      ItemValue* const target = end - ((end - training - recent_count) & (pair.has_old_row - 1));
+      const int is_recent = ~pair.inverted_age & kRecentRow;
+      ItemValue* const target = end - ((end - training - recent_count) & -is_recent);
       *end++ = *target;
       *target = {pair.item / 2, static_cast<float>(0 + pair.sum * scale)};
-      recent_count += 1 - pair.has_old_row;
+      recent_count += is_recent;
+      if (pair.inverted_age == 0) [[unlikely]] {
+        std::swap(*target, training[group_.traits.back().latest_count++]);
+      }
     }
     training_end_ = end;
     group_.traits.back().recent_count = recent_count;

@@ -18,7 +18,7 @@
 
 namespace dsgd::shuffle {
 
-// Ratings by user. Within a user, only UserTraits::recent_count says anything about their order.
+// Ratings by user. Within a user, only UserTraits says anything about their order.
 class UserRatings {
  public:
   // Returns the ratings to fill in. Users are added in ascending order, and may be skipped.
@@ -79,6 +79,7 @@ struct UserTraits {
   // The user's first training ratings are the recent ones (model/recent_popularity.h).
   uint32_t recent_count : 31 = 0;
   uint32_t has_newest_row : 1 = 0;  // See PairRules::newest_since. A move clears it.
+  uint32_t latest_count = 0;        // The first of the recent ratings are those of kLatestRow.
 };
 
 struct RatingGroup {
@@ -102,6 +103,14 @@ struct RatingGroup {
   // Returns the number of the user's pairs in the final model.
   size_t CountUserPairs(uint32_t user) const {
     return training.GetRatings(user).size() + added.GetRatings(user).size();
+  }
+
+  void RemoveTrainingPairsIf(uint32_t user, const auto& should_remove) {
+    const std::span<const ItemValue> pairs = training.GetRatings(user);
+    UserTraits& own = traits[user];
+    own.recent_count -= std::ranges::count_if(pairs.first(own.recent_count), should_remove);
+    own.latest_count -= std::ranges::count_if(pairs.first(own.latest_count), should_remove);
+    training.RemoveRatingsIf(user, should_remove);
   }
 };
 

@@ -100,8 +100,7 @@ class RatingSender::SplitReader {
   void AddTerms(const RatingBatch& input, ValueKind value_kind, std::optional<Term> decayed_term) {
     HashParts(input, value_kind, [&](std::span<const RowTime> times) {
       if (decayed_term) WeighRows(times, *decayed_term);
-      if (sender_.rules_.recent_since && !times.empty())
-        MarkRecentRows(times, *sender_.rules_.recent_since);
+      if (sender_.rules_.recent_since && !times.empty()) MarkRowAges(times);
       DistributeRuns();
     });
   }
@@ -189,10 +188,9 @@ class RatingSender::SplitReader {
     });
   }
 
-  void MarkRecentRows(std::span<const RowTime> times, RowTime recent_since) {
+  void MarkRowAges(std::span<const RowTime> times) {
     RefineValueKinds([&](const RowRun& run, uint32_t index) {
-      const bool is_training = (run.user.payload & kValidationSeries) == 0;
-      return is_training && times[index] >= recent_since ? kRecentRow : kWholeRow;
+      return GetAgeTerm(sender_.rules_, run.user.payload, times[index]);
     });
   }
 

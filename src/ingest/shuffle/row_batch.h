@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "ingest/shuffle/id_table.h"
+#include "io/input_source.h"
 #include "io/row_time.h"
 
 namespace dsgd::shuffle {
@@ -17,10 +18,13 @@ using ValueKind = uint32_t;
 inline constexpr int kValueKindBits = 24;
 
 enum Term : uint8_t {
-  kWholeRow,   // Adds the value to the pair's sum, and 1 to its weight.
-  kValueSum,   // Adds only to the sum.
-  kWeightSum,  // Adds only to the weight, which divides the sum if the objective averages.
-  kRecentRow,  // As kWholeRow, for a training row of plays from PairRules::recent_since on.
+  kWholeRow = 0,   // Adds the value to the pair's sum, and 1 to its weight.
+  kValueSum = 1,   // Adds only to the sum.
+  kWeightSum = 2,  // Adds only to the weight, which divides the sum if the objective averages.
+  // Plays have no weights, so their terms are all whole rows, and give a training row's age. That
+  // of a pair, its oldest row's, is their bitwise AND.
+  kRecentRow = 1,  // From PairRules::recent_since on.
+  kLatestRow = 3,  // From PairRules::latest_since on.
 };
 inline constexpr ValueKind kTermMask = 3;
 inline constexpr ValueKind kTrainingSeries = 0;
@@ -48,6 +52,13 @@ inline bool IsRecorded(ValueKind kind) {
 }
 inline bool HasRecordedTimes(ValueKind kind) {
   return IsRecorded(kind) && (kind & kRecordedTimes) != 0;
+}
+
+// Returns the term of a whole row of `series`.
+inline Term GetAgeTerm(const PairRules& rules, ValueKind series, RowTime time) {
+  if ((series & kValidationSeries) != 0 || !rules.recent_since || time < *rules.recent_since)
+    return kWholeRow;
+  return time < rules.latest_since ? kRecentRow : kLatestRow;
 }
 
 inline constexpr uint32_t kMaxRunLength = 255;

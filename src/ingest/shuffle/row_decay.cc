@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
+
+#include "base/exp2.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -12,17 +13,6 @@ constexpr int kEraShift = 4;
 constexpr uint32_t kEraMask = (kRatingSeries >> kEraShift) - 1;
 // journal/design/half-life.md compares other values.
 constexpr double kMinLargestPairValue = 0x1p-5;
-
-// Returns 2^fraction for a fraction in [0, 1]. The last bit of std::exp2 depends on the C library.
-double ComputeExp2(double fraction) {
-  const double exponent = fraction * std::numbers::ln2;
-  double series = 0;
-  for (const double coefficient : {1. / 39916800, 1. / 3628800, 1. / 362880, 1. / 40320, 1. / 5040,
-                                   1. / 720, 1. / 120, 1. / 24, 1. / 6, 1. / 2, 1., 1.}) {
-    series = series * exponent + coefficient;
-  }
-  return series;
-}
 
 struct EraTime {
   uint32_t era;   // Modulo 2^19.

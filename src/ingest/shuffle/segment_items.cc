@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include "model/trends/item_trend.h"
+
 namespace dsgd::shuffle {
 namespace {
 
@@ -45,12 +47,10 @@ SegmentItems::SegmentItems(const SharedIdTable& dictionary,
   order_ = OrderItems(dictionary, CountRatings(groups, executor), bucket_count, hash_key, executor);
 }
 
-// Each task counts in a byte per item of its own: the low byte of the training code. Only carries
-// go to the shared counts, so few cache lines move between cores.
-ItemSet SegmentItems::CountRatings(std::span<const RatingGroup* const> groups, Executor& executor) {
-  VisitRanges(executor, counts_.size(), [&](size_t first, size_t end) {
-    std::fill(counts_.data() + first, counts_.data() + end, Counts{});
-  });
+// Each task counts in a byte per item of its own: the low byte of the field. Only carries go to the
+// shared counts, so few cache lines move between cores.
+void SegmentItems::SumField(std::span<const RatingGroup* const> groups, uint32_t Counts::* field,
+                            uint32_t flag_mask, Executor& executor, const auto& count_user) {
   size_t pair_count = 0;
   for (const RatingGroup* group : groups) pair_count += group->training.GetRatingCount();
   // The tasks' bytes are at most one per pair.
@@ -60,37 +60,61 @@ ItemSet SegmentItems::CountRatings(std::span<const RatingGroup* const> groups, E
   RunParallelFor(executor, task_codes.size(), [&](size_t task) {
     uint8_t* const codes = (task_codes[task] = Array<uint8_t>::CreateZeroed(counts_.size())).data();
     Counts* const counts = counts_.data();
-    const auto count_pairs = [=](std::span<const ItemValue> pairs, uint32_t flag) {
+    const auto add_pairs = [=](std::span<const ItemValue> pairs, uint32_t addend, uint32_t flag) {
       for (const ItemValue pair : pairs) {
-        const uint32_t code = (codes[pair.item] | flag) + ListedCounts::kTrainingUnit;
+        const uint32_t code = (codes[pair.item] | flag) + addend;
         codes[pair.item] = static_cast<uint8_t>(code);
-        if (code > UINT8_MAX) AddAtomically(counts[pair.item].training_code, UINT8_MAX + 1);
+        if (code > UINT8_MAX) AddAtomically(counts[pair.item].*field, UINT8_MAX + 1);
       }
     };
     for (size_t index = next_group++; index < groups.size(); index = next_group++) {
-      const RatingGroup& group = *groups[index];
-      for (const uint32_t user : group.active_users) {
-        const std::span<const ItemValue> added = group.added.GetRatings(user);
-        for (const ItemValue pair : added) __builtin_prefetch(&counts[pair.item], 1);
-        const std::span<const ItemValue> training = group.training.GetRatings(user);
-        count_pairs(training.first(group.traits[user].recent_count), 0);
-        count_pairs(training.subspan(group.traits[user].recent_count), ListedCounts::kOldFlag);
-        for (const ItemValue pair : group.validation.GetRatings(user))
-          codes[pair.item] |= ListedCounts::kValidationFlag;
-        for (const ItemValue pair : added) AddAtomically(counts[pair.item].added_count, 1);
-      }
+      for (const uint32_t user : groups[index]->active_users)
+        count_user(*groups[index], user, add_pairs);
     }
   });
+  VisitRanges(executor, counts_.size(), [&](size_t first, size_t end) {
+    for (size_t item = first; item < end; ++item) {
+      uint32_t sum = counts_[item].*field;
+      for (const Array<uint8_t>& codes : task_codes)
+        sum = (sum + (codes[item] & ~flag_mask)) | (codes[item] & flag_mask);
+      counts_[item].*field = sum;
+    }
+  });
+}
+
+ItemSet SegmentItems::CountRatings(std::span<const RatingGroup* const> groups, Executor& executor) {
+  VisitRanges(executor, counts_.size(), [&](size_t first, size_t end) {
+    std::fill(counts_.data() + first, counts_.data() + end, Counts{});
+  });
+  Counts* const counts = counts_.data();
+  std::atomic<bool> has_recent_pairs = false;
+  SumField(groups, &Counts::training_code, kFlagMask, executor,
+           [&](const RatingGroup& group, uint32_t user, const auto& add_pairs) {
+             const std::span<const ItemValue> added = group.added.GetRatings(user);
+             for (const ItemValue pair : added) __builtin_prefetch(&counts[pair.item], 1);
+             const std::span<const ItemValue> training = group.training.GetRatings(user);
+             const uint32_t recent_count = group.traits[user].recent_count;
+             if (recent_count > 0 && !has_recent_pairs) has_recent_pairs = true;
+             add_pairs(training.first(recent_count), ListedCounts::kTrainingUnit, 0);
+             add_pairs(training.subspan(recent_count), ListedCounts::kTrainingUnit,
+                       ListedCounts::kOldFlag);
+             add_pairs(group.validation.GetRatings(user), 0, ListedCounts::kValidationFlag);
+             for (const ItemValue pair : added) AddAtomically(counts[pair.item].added_count, 1);
+           });
   ItemSet rated_items(counts_.size());
   VisitRanges(executor, counts_.size(), [&](size_t first, size_t end) {
     for (size_t item = first; item < end; ++item) {
-      uint32_t sum = counts_[item].training_code;
-      for (const Array<uint8_t>& codes : task_codes)
-        sum = (sum + (codes[item] & ~kFlagMask)) | (codes[item] & kFlagMask);
-      counts_[item].training_code = sum;
       if (counts_[item].IsRated()) rated_items.Insert(item);
     }
   });
+  if (!has_recent_pairs) return rated_items;
+  SumField(groups, &Counts::recency, /*flag_mask=*/0, executor,
+           [](const RatingGroup& group, uint32_t user, const auto& add_pairs) {
+             const UserTraits& traits = group.traits[user];
+             const auto recent = group.training.GetRatings(user).first(traits.recent_count);
+             add_pairs(recent.first(traits.latest_count), kLatestPairWeight, 0);
+             add_pairs(recent.subspan(traits.latest_count), kRecentPairWeight, 0);
+           });
   return rated_items;
 }
 
@@ -111,7 +135,7 @@ void SegmentItems::WriteList(uint32_t bucket, std::span<const uint32_t> shared_i
   const std::span<const uint32_t> items = GetBucket(bucket);
   auto next_item = items.begin();
   for (auto shared_item = shared_items.begin(); const Counts counts : GatherCounts(shared_items)) {
-    writer.AppendSharedItem({counts.training_code, counts.added_count});
+    writer.AppendSharedItem(counts.Widen());
     if (counts.IsRated()) {
       for (; *next_item != *shared_item; ++next_item) other_items.push_back(*next_item);
       ++next_item;
@@ -121,7 +145,7 @@ void SegmentItems::WriteList(uint32_t bucket, std::span<const uint32_t> shared_i
   other_items.insert(other_items.end(), next_item, items.end());
   const IdColumn ids = dictionary_->CopyIds(other_items);
   for (size_t index = 0; const Counts counts : GatherCounts(other_items))
-    writer.AppendItem(ids[index++], {counts.training_code, counts.added_count});
+    writer.AppendItem(ids[index++], counts.Widen());
   writer.WriteList(list);
 }
 

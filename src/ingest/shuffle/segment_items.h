@@ -33,16 +33,22 @@ class SegmentItems {
   void WriteList(uint32_t bucket, std::span<const uint32_t> shared_items, ByteWriter& list) const;
 
  private:
-  // A worker has below 2^30 users, so the counts fit.
+  // A worker has below 2^29 users, so the counts fit.
   struct Counts {
     bool IsRated() const { return training_code != 0 || added_count != 0; }
+    ListedCounts Widen() const { return {training_code, added_count, recency}; }
 
     uint32_t training_code;  // As in ListedCounts.
     uint32_t added_count;
+    uint32_t recency;
   };
 
   // Returns the rated items.
   ItemSet CountRatings(std::span<const RatingGroup* const> groups, Executor& executor);
+  // Sets `field` of all items to the sum of what count_user(group, user, add_pairs) adds. The bits
+  // of `flag_mask` are combined by OR.
+  void SumField(std::span<const RatingGroup* const> groups, uint32_t Counts::* field,
+                uint32_t flag_mask, Executor& executor, const auto& count_user);
   std::vector<Counts> GatherCounts(std::span<const uint32_t> items) const;
 
   const SharedIdTable* dictionary_;

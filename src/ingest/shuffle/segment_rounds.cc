@@ -141,6 +141,8 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     built.data.item_ids = home.ids.Encode();
     built.data.head_stops = routes.head_stops;
     built.data.new_items = Buffer::FromVector(std::move(home.new_items));
+    if (facts.summary.has_trends)
+      built.data.item_trends = Buffer::FromVector(std::move(home.trends));
     built.data.item_rating_counts = Buffer::FromVector(std::move(home.rating_counts));
     const bool has_dislikes = GetTraits(stripe_context.objective).has_dislikes;
     if (facts.holdout) {

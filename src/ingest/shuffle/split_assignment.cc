@@ -42,6 +42,7 @@ Assignment CreateListing(const IngestSpec& spec, std::vector<ListedPartition>& p
   common.set_has_until(listing.pair_rules.has_until);
   if (const auto time = listing.pair_rules.recent_since) common.set_recent_since(*time);
   if (const auto time = listing.pair_rules.newest_since) common.set_newest_since(*time);
+  common.set_latest_since(listing.pair_rules.latest_since);
   common.set_validation_after(listing.pair_rules.validation_after);
   common.set_has_validation_time(listing.has_validation_time);
   common.mutable_warnings()->Assign(listing.warnings.begin(), listing.warnings.end());

@@ -39,6 +39,9 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   sum.set_small_value_count(sum.small_value_count() + totals.small_value_count());
   sum.set_held_out_count(sum.held_out_count() + totals.held_out_count());
   sum.set_holdout_candidate_count(sum.holdout_candidate_count() + totals.holdout_candidate_count());
+  sum.set_recency(sum.recency() + totals.recency());
+  sum.set_later_pair_count(sum.later_pair_count() + totals.later_pair_count());
+  sum.set_earlier_pair_count(sum.earlier_pair_count() + totals.earlier_pair_count());
   sum.set_has_validated_users(sum.has_validated_users() || totals.has_validated_users());
   sum.set_overlapping_validation_pair_count(sum.overlapping_validation_pair_count() +
                                             totals.overlapping_validation_pair_count());

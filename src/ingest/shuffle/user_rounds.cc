@@ -25,7 +25,8 @@ void WriteUser(const RatingGroup& group, uint32_t user, uint32_t stripe,
   };
   const UserTraits traits = group.traits[user];
   const std::span<const ItemValue> training = group.training.GetRatings(user);
-  append_pairs(kRecentRow, training.first(traits.recent_count));
+  append_pairs(kLatestRow, training.first(traits.latest_count));
+  append_pairs(kRecentRow, training.first(traits.recent_count).subspan(traits.latest_count));
   append_pairs(kWholeRow, training.subspan(traits.recent_count));
   if (const ItemValue name = {traits.group, 0}; traits.group != UserTraits::kNoGroup)
     append_pairs(kGroupSeries, std::span(&name, 1));

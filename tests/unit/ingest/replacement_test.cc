@@ -39,7 +39,7 @@ class GroupedSource : public CountingSource {
 
   InputListing ListSplits() const override {
     InputListing listing = CountingSource::ListSplits();
-    listing.pair_rules = {.recent_since = '7', .newest_since = '9'};
+    listing.pair_rules = {.recent_since = '7', .latest_since = '8', .newest_since = '9'};
     return listing;
   }
 

@@ -1,0 +1,60 @@
+#include "model/trends/item_trend.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <limits>
+
+#include "base/exp2.h"
+
+namespace dsgd {
+namespace {
+
+// Returns the level that is nearest to `trend`, which is positive.
+TrendLevel RoundToLevel(double trend) {
+  static const auto kMidpoints = [] {
+    std::array<double, kTrendLevelsPerOctave> midpoints{};
+    for (int index = 0; index < kTrendLevelsPerOctave; ++index)
+      midpoints[index] = ComputeExp2((index + 0.5) / kTrendLevelsPerOctave);
+    return midpoints;
+  }();
+  int exponent = 0;
+  const double mantissa = 2 * std::frexp(trend, &exponent);
+  const int64_t level =
+      int64_t{exponent - 1} * kTrendLevelsPerOctave +
+      std::ranges::count_if(kMidpoints, [&](double midpoint) { return midpoint <= mantissa; });
+  using Limits = std::numeric_limits<TrendLevel>;
+  return static_cast<TrendLevel>(std::clamp<int64_t>(level, Limits::min(), Limits::max()));
+}
+
+// One pair of `prior_weight` is added to both sides, so an item with few pairs has a trend near 1.
+TrendLevel ComputeLevel(const RecencySums& item, const RecencySums& all_items,
+                        double prior_weight) {
+  const double mean_recency = static_cast<double>(all_items.recency) /
+                              static_cast<double>(std::max<uint64_t>(all_items.pair_count, 1));
+  return RoundToLevel((static_cast<double>(item.recency) + prior_weight) /
+                      (static_cast<double>(item.pair_count) * mean_recency + prior_weight));
+}
+
+RecencySums IncludeLaterPairs(const RecencySums& sums) {
+  return {sums.pair_count + sums.later_pair_count,
+          sums.recency + kLaterPairWeight * sums.later_pair_count};
+}
+
+}  // namespace
+
+ItemTrend ItemTrend::Compute(const RecencySums& item, const RecencySums& all_items) {
+  const TrendLevel validated = ComputeLevel(item, all_items, kLatestPairWeight);
+  if (all_items.later_pair_count == 0) return {validated, validated};
+  return {validated,
+          ComputeLevel(IncludeLaterPairs(item), IncludeLaterPairs(all_items), kLaterPairWeight)};
+}
+
+float ComputeTrendScale(TrendLevel level, double exponent) {
+  const double logarithm = level * exponent / kTrendLevelsPerOctave;
+  const double octaves = std::floor(logarithm);
+  return static_cast<float>(
+      std::ldexp(ComputeExp2(logarithm - octaves), static_cast<int>(octaves)));
+}
+
+}  // namespace dsgd

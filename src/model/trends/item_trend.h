@@ -1,0 +1,35 @@
+// An item's trend is the recency of its pairs, relative to that of all pairs. A model of plays may
+// scale each item's vector by a power of it. journal/design/item-trends.md has the measurements.
+#pragma once
+
+#include <cstdint>
+
+namespace dsgd {
+
+// The weights of a pair in its item's recency, by the time of its first row. An older one has 0.
+inline constexpr uint32_t kRecentPairWeight = 1;  // From PairRules::recent_since on.
+inline constexpr uint32_t kLatestPairWeight = 8;  // From PairRules::latest_since on.
+inline constexpr uint32_t kLaterPairWeight = 16;  // From PairRules::validation_after on.
+
+// Of one item, or of all.
+struct RecencySums {
+  uint64_t pair_count = 0;  // Without those that only the held-out rows have.
+  uint64_t recency = 0;     // The sum of the weights of those pairs.
+  uint64_t later_pair_count = 0;
+};
+
+// The trend is 2^(level / kTrendLevelsPerOctave).
+using TrendLevel = int8_t;
+inline constexpr int kTrendLevelsPerOctave = 16;
+
+struct ItemTrend {
+  static ItemTrend Compute(const RecencySums& item, const RecencySums& all_items);
+
+  TrendLevel validated = 0;  // It does not depend on the held-out rows.
+  TrendLevel committed = 0;
+};
+
+// Returns the trend to the power `exponent`, with the same bits on every machine.
+float ComputeTrendScale(TrendLevel level, double exponent);
+
+}  // namespace dsgd
