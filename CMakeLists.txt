@@ -95,6 +95,8 @@ dsgd_add_module(local dsgd_ingest dsgd_protocol)
 
 dsgd_add_module(ranking dsgd_ingest)
 
+dsgd_add_module(refresh dsgd_local dsgd_ranking)
+
 dsgd_add_module(client dsgd_ingest dsgd_ranking)
 
 dsgd_add_module(worker dsgd_ingest dsgd_ranking dsgd_blob)
@@ -106,7 +108,7 @@ dsgd_add_module(coordinator dsgd_ingest dsgd_blob dsgd_meta prometheus-cpp::core
 dsgd_add_module(node dsgd_coordinator dsgd_worker)
 target_compile_definitions(dsgd_node PRIVATE DSGD_VERSION="${PROJECT_VERSION}")
 
-dsgd_add_module(cli dsgd_client dsgd_local dsgd_node dsgd_cli11)
+dsgd_add_module(cli dsgd_client dsgd_refresh dsgd_node dsgd_cli11)
 
 foreach(target dsgd_meta dsgd_node dsgd_cli)
   target_compile_options(${target} PRIVATE ${DSGD_COLD_CODE_OPTIONS})

@@ -116,9 +116,11 @@ class Cluster:
         """Return a job that was submitted earlier."""
         return Job(job_id, self._options, StagedInputs())
 
-    def get_model(self, name: str, version: int | None = None) -> Model:
+    def get_model(
+        self, name: str, version: int | None = None, *, refresh: Location | None = None
+    ) -> Model:
         """Return a version to query; by default, whichever is the newest at each query."""
-        return Model(f"{name}@{version or 'latest'}", self._options)
+        return Model(f"{name}@{version or 'latest'}", self._options, refresh=refresh)
 
     def list_versions(self, name: str) -> list[dict[str, Any]]:
         """Return the versions of model `name`, oldest first."""

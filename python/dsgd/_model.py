@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from dsgd._command import run_command
 from dsgd._ids import format_id, format_ids
 from dsgd._inputs import Ratings, StagedInputs, format_location
-from dsgd._types import ColumnOptions, Id, Location, RankedItems, SplitOptions
+from dsgd._types import ColumnOptions, Id, InputOptions, Location, RankedItems, SplitOptions
 
 # This many ids of 1,024 bytes fit into the 2 GiB of an Arrow string array.
 MAX_CHUNK_ID_COUNT = 2**21 - 1
@@ -59,7 +59,8 @@ class Model:
     """The model in a directory or, with `cluster_options`, NAME or NAME@VERSION on a cluster.
 
     Each query scans the model once. For many users or items, ask for a table.
-    `allow_unverified` accepts a directory without checksums.
+    `allow_unverified` accepts a directory without checksums. Queries apply `refresh`, an output of
+    write_refresh.
     """
 
     def __init__(
@@ -68,9 +69,11 @@ class Model:
         cluster_options: Mapping[str, object] | None = None,
         *,
         allow_unverified: bool = False,
+        refresh: Location | None = None,
     ) -> None:
         self._location = format_location(location) if cluster_options is None else str(location)
         self._options = {**(cluster_options or {}), "allow_unverified": allow_unverified}
+        self._refresh = None if refresh is None else format_location(refresh)
 
     def recommend(
         self,
@@ -208,6 +211,32 @@ class Model:
             )
         return metrics
 
+    def write_refresh(
+        self,
+        events: Ratings,
+        output: Location,
+        *,
+        with_ratings: Ratings | None = None,
+        event_weight: float | None = None,
+        overwrite: bool = False,
+        threads: int | None = None,
+        **options: Unpack[InputOptions],
+    ) -> dict[str, Any]:
+        """Write the rows that `events`, all those since the model's training, add or change."""
+        with StagedInputs() as staged:
+            arguments = ["refresh", self._location, *staged.add_input(events)]
+            own_options = {
+                "output": output,
+                "with_ratings": staged.add_input(with_ratings),
+                "event_weight": event_weight,
+                "overwrite": overwrite,
+                "threads": threads,
+            }
+            summary: dict[str, Any] = run_command(
+                arguments, {**self._options, **own_options, **options}
+            )
+        return summary
+
     def _compute_table(
         self,
         side: Literal["user", "item"],
@@ -261,4 +290,6 @@ class Model:
             return cast(RankedItems, self._run_query(command, top_k=top_k, **options))
 
     def _run_query(self, command: str, **options: object) -> Any:
-        return run_command([command, self._location], {**self._options, **options})
+        return run_command(
+            [command, self._location], {**self._options, "refresh": self._refresh, **options}
+        )

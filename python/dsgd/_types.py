@@ -26,10 +26,9 @@ class ColumnOptions(TypedDict, total=False):
     max_skipped_rows: int
 
 
-class SplitOptions(ColumnOptions, total=False):
-    """How to read the inputs, divide them by time, and weigh and filter their pairs."""
+class InputOptions(ColumnOptions, total=False):
+    """How to read the inputs, and weigh and filter their pairs."""
 
-    validation_after: Time
     half_life: str
     min_user_pairs: int
     min_item_pairs: int
@@ -42,6 +41,12 @@ class SplitOptions(ColumnOptions, total=False):
     ratings_separator: str
     ratings_header: bool
     ratings_quoting: Literal["standard", "none", "backslash"]
+
+
+class SplitOptions(InputOptions, total=False):
+    """The same for inputs that are divided by time."""
+
+    validation_after: Time
 
 
 class TrainingOptions(SplitOptions, total=False):

@@ -26,6 +26,7 @@ int main(int argc, char** argv) {
   dsgd::AddModelCommands(app);
   dsgd::AddCandidateCommands(*app.get_subcommand("model"));
   dsgd::AddQueryCommands(app);
+  dsgd::AddRefreshCommand(app);
   dsgd::AddClusterCommands(app);
   dsgd::AddNodeCommands(app);
   return dsgd::RunCommandLine(app, argc, argv);

@@ -1,35 +1,30 @@
 #include <CLI/CLI.hpp>
-#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/json.h"
 #include "base/thread_pool.h"
-#include "cli/api_command.h"
 #include "cli/commands.h"
+#include "cli/model_arguments.h"
 #include "cli/model_directory_options.h"
 #include "cli/report_display.h"
 #include "cli/shared_options.h"
 #include "cli/text_format.h"
-#include "client/cluster_model.h"
 #include "client/evaluate.h"
 #include "client/fold_in.h"
 #include "client/query_ids.h"
 #include "io/id_list.h"
-#include "io/model_layout.h"
 #include "ranking/eligibility_table.h"
 #include "ranking/id_index.h"
 #include "ranking/ranking_table.h"
 #include "ranking/recommend.h"
+#include "refresh/refreshed_model.h"
 
 namespace dsgd {
 namespace {
 
 struct QueryArguments {
-  std::string model;
-  std::optional<uint64_t> version;
-  bool allows_unverified = false;
-  ClusterArguments cluster;
-  size_t thread_count = 0;
+  ModelSourceArguments source;
+  std::optional<std::string> refresh;
 
   ItemQuery query;
   std::optional<std::string> id;
@@ -51,34 +46,16 @@ Json ConvertId(IdView id, IdType type) {
   return type == IdType::kInt64 ? Json(static_cast<int64_t>(id.bits)) : Json(id.bits);
 }
 
-bool IsDirectoryQuery(const QueryArguments& arguments) {
-  if (arguments.version) return false;
-  if (arguments.model.find('/') != std::string::npos) return true;
-  const std::filesystem::path path = arguments.model;
-  if (!arguments.cluster.config_path.empty()) {
-    return exists(path / kMetadataFileName) || exists(path / kLatestFileName);
-  }
-  if (exists(path)) return true;
-  throw Error(ErrorCode::kInvalidArgument,
-              "{:?} is not a directory; for a model on a cluster, pass --cluster FILE or set "
-              "DSGD_CLUSTER",
-              arguments.model);
-}
-
 // One query on the model that NAME_OR_DIR names. Each public method prints the command's result.
 class Query {
  public:
   Query(const QueryArguments& arguments, const Output& output)
-      : arguments_(arguments), output_(output), pool_(arguments.thread_count) {
-    if (IsDirectoryQuery(arguments)) {
-      model_ = OpenVerifiedModelDirectory(arguments.model, arguments.allows_unverified);
-    } else {
-      const auto reference = ModelReference::Parse(arguments.model, arguments.version);
-      client_ = arguments.cluster.Connect();
-      auto model = std::make_unique<ClusterModel>(*client_, reference);
-      result_["version"] = model->GetVersion();
-      model_ = std::move(model);
-    }
+      : arguments_(arguments), output_(output), pool_(arguments.source.thread_count) {
+    OpenedModel opened = arguments.source.OpenModel();
+    if (opened.version) result_["version"] = *opened.version;
+    client_ = std::move(opened.client);
+    model_ = std::move(opened.source);
+    if (arguments.refresh) model_ = ApplyRefresh(std::move(model_), *arguments.refresh, pool_);
     result_["digest"] = model_->GetInfo().digest;
     ExcludeItems(ResolveQueryIds(*model_, Side::kItems, arguments.query.excluded_ids, pool_));
     if (model_->GetInfo().dataset.item_id_type != IdType::kString) {
@@ -173,8 +150,8 @@ class Query {
     IdColumn users;
     users.Append(IdView::FromText(user_id));
     const IdIndex index(users);
-    const GroupTable table = GroupTable::Read(arguments_.rated_input, 1,
-                                              std::bind_front(&IdIndex::FindRows, &index), pool_);
+    const GroupTable table = GroupTable::Read(
+        arguments_.rated_input, 1, [&](const IdColumn& ids) { return index.FindRows(ids); }, pool_);
     const GroupIndex group = table.groups[0];
     result_["group"] = group < table.names.size() ? Json(table.names[group]) : Json();
     if (arguments_.group_items.empty()) return;
@@ -349,14 +326,9 @@ void AddQueryCommands(CLI::App& app) {
   auto arguments = std::make_shared<QueryArguments>();  // Only one command runs.
   const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
     CLI::App& command = AddCommand(app, name, description, BindArguments(run, arguments));
-    command
-        .add_option("NAME_OR_DIR", arguments->model,
-                    "A model directory, or NAME or NAME@VERSION on a cluster")
-        ->required();
-    command.add_option("--version", arguments->version, "The version (default: the newest)");
-    arguments->cluster.AddOptions(command);
-    AddThreadsOption(command, arguments->thread_count);
-    AddAllowUnverifiedFlag(command, arguments->allows_unverified);
+    arguments->source.AddOptions(command);
+    command.add_option("--refresh", arguments->refresh,
+                       "Apply this output of `dsgd refresh` to the model");
     return command;
   };
   AddRecommendOptions(add_command("recommend", "List a user's best items", RunRecommend),

@@ -16,6 +16,9 @@ void AddSignalOptions(CLI::App& command, InputOptions& input);
 CLI::Option* AddUserGroupsOption(CLI::App& command, InputOptions& input);
 CLI::Option* AddGroupItemsOption(CLI::App& command, std::vector<std::string>& inputs);
 
+// Adds INPUT and all options above that say how to read it.
+void AddInputOptions(CLI::App& command, InputOptions& input);
+
 // Adds --group-items and --exclude-file for a publication.
 void AddRestrictionOptions(CLI::App& command, ItemRestrictions& restrictions);
 // Returns the fields of a request, with absolute paths.

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "io/model_layout.h"
 
 namespace dsgd {
 namespace {
@@ -54,7 +55,14 @@ std::string FindModelDirectory(const std::string& location, const std::vector<st
 
 std::unique_ptr<FactorSource> OpenModelDirectory(const std::string& location,
                                                  const std::vector<std::string>& roots) {
-  return GetArrowLibrary().open_model_directory(location, roots);
+  auto source = GetArrowLibrary().open_model_directory(location, roots);
+  if (source->GetMetadata().contains(kRefreshKey)) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{} holds only the rows of a refresh; name its model, and pass this as --refresh "
+                "to a query",
+                location);
+  }
+  return source;
 }
 
 std::unique_ptr<ModelOutput> ModelOutput::Open(const std::string& location,

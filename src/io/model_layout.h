@@ -16,6 +16,9 @@ namespace dsgd {
 
 inline constexpr const char* kMetadataFileName = "model.json";
 
+// The key in model.json that marks the output of `dsgd refresh`, which is not a whole model.
+inline constexpr const char* kRefreshKey = "refresh";
+
 // Beside the directories of a versioned publication; it names the newest one.
 inline constexpr const char* kLatestFileName = "latest.json";
 

@@ -27,20 +27,20 @@ IdIndex::IdIndex(const IdColumn& ids) {
   }
 }
 
-std::vector<uint32_t> IdIndex::FindRows(const IdColumn& ids) const {
+std::vector<uint32_t> IdIndex::FindRows(const IdColumn& ids, size_t first, size_t count) const {
   constexpr size_t kPrefetchDistance = 16;
   const auto find_row = [](const auto& rows, const auto& key) {
     const auto entry = rows.find(key);
     return entry != rows.end() ? entry->second : kNoRow;
   };
-  std::vector<uint32_t> rows(ids.size());
-  for (size_t index = 0; index < ids.size(); ++index) {
-    const IdView id = ids[index];
-    if (index > 0 && id == ids[index - 1]) {  // Input is often sorted by user.
+  std::vector<uint32_t> rows(count);
+  for (size_t index = 0; index < count; ++index) {
+    const IdView id = ids[first + index];
+    if (index > 0 && id == ids[first + index - 1]) {  // Input is often sorted by user.
       rows[index] = rows[index - 1];
       continue;
     }
-    unsigned_rows_.prefetch(ids[std::min(index + kPrefetchDistance, ids.size() - 1)].bits);
+    unsigned_rows_.prefetch(ids[std::min(first + index + kPrefetchDistance, ids.size() - 1)].bits);
     rows[index] = id.kind == IdKind::kUnsigned ? find_row(unsigned_rows_, id.bits)
                                                : find_row(other_rows_, id);
   }

@@ -21,7 +21,9 @@ class IdIndex {
   explicit IdIndex(const IdColumn& ids);
 
   // Returns the row of each id, or kNoRow.
-  std::vector<uint32_t> FindRows(const IdColumn& ids) const;
+  std::vector<uint32_t> FindRows(const IdColumn& ids) const { return FindRows(ids, 0, ids.size()); }
+  // The same for `count` ids from the index `first` on.
+  std::vector<uint32_t> FindRows(const IdColumn& ids, size_t first, size_t count) const;
 
  private:
   struct IdHash {

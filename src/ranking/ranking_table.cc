@@ -110,8 +110,9 @@ class TableWriter {
       first_users_.push_back(first_users_.back() + part.size());
     const IdColumn users = ConcatenateIds(std::move(part_users));
     const IdIndex index(users);
-    summary.groups = GroupTable::Read(options_.rated_input, users.size(),
-                                      std::bind_front(&IdIndex::FindRows, &index), executor_);
+    summary.groups = GroupTable::Read(
+        options_.rated_input, users.size(),
+        [&](const IdColumn& ids) { return index.FindRows(ids); }, executor_);
     if (!options_.selected_ids && summary.groups.HasOnlyEmptyGroups()) RefuseGroupsWithoutUsers();
   }
 

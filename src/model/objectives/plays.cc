@@ -64,15 +64,6 @@ double GetDefaultRegularization(const DatasetSummary& summary) {
              (kFewItemCount + static_cast<double>(summary.item_count));
 }
 
-// Returns the weight of n in an item's m. It keeps a hit from taking a dimension for its own plays,
-// but also lowers the hit's scores, so it falls where PlanSelfWeights has that task.
-double GetItemCountWeight(const DatasetSummary& summary) {
-  constexpr double kDenseWeight = 0.4;
-  constexpr double kSparseWeight = 0.2;
-  return (kDenseWeight + (kSparseWeight - kDenseWeight) * GetSparsity(summary)) /
-         summary.mean_sqrt_user_ratings;
-}
-
 // A play adds w q_k / (the user's penalty_k) to its user, so an item that is solved from its users
 // mostly finds itself if they have few other plays. Cancelling that term leaves what it shares with
 // other items (journal/design/sparse-users.md). `regularization_ratio` is the job's over the
@@ -165,6 +156,15 @@ void PlanRounding(const DatasetSummary& summary, double penalty_scale, SolverPar
 }
 
 }  // namespace
+
+// Returns the weight of n in an item's m. It keeps a hit from taking a dimension for its own plays,
+// but also lowers the hit's scores, so it falls where PlanSelfWeights has that task.
+double GetItemCountWeight(const DatasetSummary& summary) {
+  constexpr double kDenseWeight = 0.4;
+  constexpr double kSparseWeight = 0.2;
+  return (kDenseWeight + (kSparseWeight - kDenseWeight) * GetSparsity(summary)) /
+         summary.mean_sqrt_user_ratings;
+}
 
 bool SuitsPerturbation(const TrainingOptions& options, const DatasetSummary& summary) {
   constexpr uint64_t kMinItemsPerDimension = 16;

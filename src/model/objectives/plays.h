@@ -37,6 +37,9 @@ class PlaysObjective final : public ObjectiveDefinition {
                                      size_t item_count) const override;
 };
 
+// Returns SolverParameters::item_count_weight.
+double GetItemCountWeight(const DatasetSummary& summary);
+
 // Returns whether one epoch recovers from perturbed items (model/rows/perturbed_items.h). With few
 // items per dimension or few plays per user, an item mostly finds its own perturbed row again.
 bool SuitsPerturbation(const TrainingOptions& options, const DatasetSummary& summary);
