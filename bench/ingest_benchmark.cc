@@ -84,8 +84,11 @@ Measurement RunIngest(const BenchmarkOptions& options, Snapshots snapshots = {})
     if (!snapshots.empty()) {
       spec.cache = {UINT64_MAX, TimeWindow::FromOptions(options.input),
                     ParseHalfLife(options.input)};
-      callbacks.load_snapshot = [&, index](const auto& on_loaded) {
-        on_loaded(std::move(snapshots[(index + options.rotation) % snapshots.size()]));
+      callbacks.load_snapshots = [&, index](const auto& on_loaded) {
+        Snapshots loaded = {
+            std::exchange(snapshots[(index + options.rotation) % snapshots.size()], {})};
+        if (loaded[0].empty()) loaded.clear();
+        on_loaded(std::move(loaded));
       };
     }
     workers.push_back(std::make_unique<Ingest>(std::move(spec), loop, pool, std::move(callbacks)));

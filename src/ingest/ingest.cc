@@ -126,9 +126,10 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   bool SetReplacements(std::vector<uint32_t> replacements) {
     if (is_stopped_ || replacements.size() == replacements_.size()) return true;
     if (!collective_.CanResend()) return false;
-    pipeline_->StopMerging();
-    if (replacements_.empty() && listing_version_ && !collective_.HasAllBundles(kReadRound)) {
+    if (is_merging_ && !collective_.HasAllBundles(kReadRound)) {
+      if (!replacements_.empty()) return false;
       pipeline_->DiscardRatings();
+      is_merging_ = false;
     }
     replacements_ = std::move(replacements);
     requests_.clear();
@@ -227,7 +228,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   // again.
   void AdvanceReading() {
     const uint32_t generation = collective_.GetGeneration();
-    if (spec_.cache && !std::exchange(has_started_loading_, true)) LoadSnapshot();
+    if (spec_.cache && !std::exchange(has_started_loading_, true)) LoadSnapshots();
     // The first request of a worker without an assignment has its offer.
     if ((!spec_.cache || offer_ || listing_version_) &&
         std::exchange(reported_generation_, generation) != generation &&
@@ -254,18 +255,14 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     }
   }
 
-  // The plan takes the sources of a replaced worker as lost, so a replacement offers none.
-  void LoadSnapshot() {
-    const auto offer = Bind([this](std::vector<Buffer> buffers) {
+  void LoadSnapshots() {
+    callbacks_.load_snapshots(Bind([this](std::vector<std::vector<Buffer>> snapshots) {
       try {
-        if (!listing_version_) offer_ = pipeline_->GetCache().OfferSnapshot(std::move(buffers));
+        if (!listing_version_) offer_ = pipeline_->GetCache().OfferSnapshots(std::move(snapshots));
       } catch (...) {
         error_ = GetCurrentError();
       }
-    });
-    if (std::ranges::count(replacements_, spec_.worker_index) > 0)
-      return offer(std::vector<Buffer>());
-    callbacks_.load_snapshot(offer);
+    }));
   }
 
   void RequestSplits(bool lists_held_splits) {
@@ -277,6 +274,8 @@ class Ingest::State : public std::enable_shared_from_this<State> {
       if (listing_ && std::ranges::count(replacements_, 0U) > 0)
         *request.mutable_listing() = *listing_;
       if (offer_ && !listing_version_) *request.mutable_offer() = *offer_;
+      for (const uint32_t source : pipeline_->GetCache().GetServedSources())
+        request.add_served_sources(source);
     }
     collective_.SendSplitRequest(Buffer::CopyFrom(request.SerializeAsString()));
     is_request_pending_ = true;
@@ -292,7 +291,6 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     }
     if (!listing_version_) {
       pipeline_->AcceptAssignment(assignment);
-      if (collective_.GetGeneration() > 0) pipeline_->StopMerging();
       listing_version_ = assignment.listing_version();
       if (spec_.cache) {
         StartTask(reading_,
@@ -301,6 +299,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
                   });
       }
     }
+    pipeline_->GetCache().AddLostSources(assignment);
     splits_.insert(splits_.end(), assignment.splits().begin(), assignment.splits().end());
     is_request_pending_ = false;
     if (assignment.is_last()) assigned_generation_ = collective_.GetGeneration();
@@ -362,11 +361,15 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   }
 
   // Ratings are merged as they arrive until a worker is replaced. From then on they wait for the
-  // end of the round, so that those of a further lost worker can be discarded alone.
+  // end of the round, so that those of a further lost worker can be discarded alone. A lost
+  // source brings one worker more rows than it can hold that way.
   void ReceiveRatings() {
     if (!listing_version_) return;
     const bool is_complete = collective_.HasAllBundles(kReadRound);
-    if (!is_complete && !replacements_.empty()) return;
+    if (!is_merging_ && !is_complete && !replacements_.empty() &&
+        collective_.CountReceivedBytes(kReadRound) <= spec_.max_retained_bytes)
+      return;
+    if (!std::exchange(is_merging_, true)) pipeline_->StartMerging();
     pipeline_->PushRatings(collective_.TakeBundles(kReadRound));
     // Readers merge too, so a task is only needed for an idle thread.
     if (!is_complete && pipeline_->HasQueuedRatings() &&
@@ -468,7 +471,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     LogRound();
     if (round_ + 1 == pipeline_->GetRounds().size()) {
       phase_ = Phase::kFinished;
-      callbacks_.on_finished(pipeline_->TakeResult(replacements_));
+      callbacks_.on_finished(pipeline_->TakeResult());
       return;
     }
     const uint32_t finished = round_++;
@@ -516,6 +519,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   size_t started_split_count_ = 0;
   bool is_request_pending_ = false;
   bool is_finishing_ = false;
+  bool is_merging_ = false;  // The pipeline has been given bundles of kReadRound.
   // The last generations in which the held splits were reported, the last assignment was received,
   // and all splits were read.
   std::optional<uint32_t> reported_generation_;

@@ -106,9 +106,10 @@ struct IngestCallbacks {
   // to O(sqrt(worker_count)) peers when worker_count is large.
   std::function<void(uint32_t worker, Packet packet, std::function<void()> on_delivered)> send;
   std::function<void(uint32_t shard, std::function<void(Buffer)> on_fetched)> fetch_initial_shard;
-  // With IngestSpec::cache. It delivers, in bounded time, the snapshot of an earlier ingest with
-  // the same seed and validation fraction, or no buffers. Their content must have been verified.
-  std::function<void(std::function<void(std::vector<Buffer>)> on_loaded)> load_snapshot;
+  // With IngestSpec::cache. It delivers, in bounded time, any number of snapshots of earlier
+  // ingests with the same seed and validation fraction. Their content must have been verified.
+  std::function<void(std::function<void(std::vector<std::vector<Buffer>>)> on_loaded)>
+      load_snapshots;
   // May be empty. It replaces on_failed if the recorded rows, which are not compacted, may be why
   // this worker lacks memory. An ingest with CacheSpec::declines_recording may then succeed.
   std::function<void()> on_recording_failed;
@@ -129,8 +130,8 @@ class Ingest {
 
   // `replacements` extends the previous list by other workers. Call it before Receive gets a packet
   // whose sender knew of them. Returns false if this worker no longer has the bundles that they
-  // need, so that the ingest cannot finish. The `on_delivered` of packets to replaced workers need
-  // not run.
+  // need or has merged theirs, so that the ingest cannot finish. The `on_delivered` of packets to
+  // replaced workers need not run.
   bool SetReplacements(std::vector<uint32_t> replacements);
 
   // Throws kCorruption if `packet` is malformed.

@@ -201,3 +201,5 @@ def test_a_job_whose_rows_crowd_one_worker_ingests_again_without_the_cache(start
     expected = run_dsgd_json("train", *job, "--output", tmp_path / "expected")
     status = cluster.run_json("submit", *job, "--model=m", "--wait")
     assert (status["digest"], status["attempt"]) == (expected["digest"], 2)
+    status = cluster.run_json("submit", *job, "--model=m", "--min-user-pairs=2", "--wait")
+    assert status["attempt"] == 1

@@ -102,6 +102,10 @@ AttemptStep AttemptController::AwaitIngest(const RunState& state, TimePoint now)
     }
   }
   is_ingesting_ = slots.IsIngestNeeded();
+  const Duration return_timeout = is_ingesting_ ? slots.ComputeReturnTimeout() : Duration();
+  if (return_timeout == Duration()) slot_absent_since_.reset();
+  if (return_timeout > Duration() && !slot_absent_since_) slot_absent_since_ = now;
+  if (slot_absent_since_ && now - *slot_absent_since_ < return_timeout) return AttemptWait{};
   if (is_ingesting_) {
     auto moves = slots.MoveLostSlots();
     if (auto* end = std::get_if<AttemptEnd>(&moves)) return std::move(*end);

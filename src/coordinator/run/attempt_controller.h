@@ -64,6 +64,7 @@ class AttemptController {
   std::set<std::string> handover_workers_;
   uint32_t observed_pass_ = 0;
   TimePoint placed_at_;
+  std::optional<TimePoint> slot_absent_since_;  // While a lost slot waits for its worker.
   std::string waiting_reason_;
 };
 

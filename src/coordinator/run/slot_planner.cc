@@ -14,6 +14,10 @@ using Status = WorkerView::Status;
 
 // An input that makes workers crash would otherwise be retried until the deadline (P1).
 constexpr int kMaxSlotMoveCount = 1000;
+// Without its snapshot, a slot receives about eight times the snapshot's size over one link. The
+// timeout is a quarter of that time at 200 MB/s (journal/design/partition-cache.md).
+constexpr uint64_t kSnapshotBytesPerMillisecond = 100'000;
+constexpr Duration kMaxReturnTimeout = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -77,6 +81,22 @@ bool SlotPlanner::IsIngestNeeded() const {
          (segment_count == 0 ||
           !std::ranges::all_of(std::views::iota(0U, segment_count),
                                [&](uint32_t segment) { return HasReplica(segment); }));
+}
+
+Duration SlotPlanner::ComputeReturnTimeout() const {
+  const std::vector<Node> candidates = workers_.ListHealthyWorkers();
+  bool is_worker_absent = false;
+  uint64_t snapshot_bytes = 0;
+  for (const SlotHost& host : hosts_) {
+    const Node& node = GetNode(placement_, host.node);
+    is_worker_absent |=
+        IsLost(host) && std::ranges::count(candidates, node.name(), &Node::name) == 0;
+    if (const Status* status = workers_.FindStatus(node))
+      snapshot_bytes = std::max(snapshot_bytes, status->snapshot_bytes());
+  }
+  if (!is_worker_absent) return {};
+  return std::min<Duration>(
+      kMaxReturnTimeout, std::chrono::milliseconds(snapshot_bytes / kSnapshotBytesPerMillisecond));
 }
 
 std::variant<std::monostate, Placement, AttemptEnd> SlotPlanner::MoveLostSlots() const {

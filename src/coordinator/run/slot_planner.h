@@ -30,6 +30,9 @@ class SlotPlanner {
 
   // Whether a segment does not exist on any reachable worker, so that all slots are needed.
   bool IsIngestNeeded() const;
+  // Returns how long a lost slot should wait for its worker, whose disk has its snapshot. It is 0
+  // if the workers of all lost slots have returned.
+  Duration ComputeReturnTimeout() const;
   // Returns the next generation if a slot is lost, unless the ingest cannot continue.
   std::variant<std::monostate, Placement, AttemptEnd> MoveLostSlots() const;
 

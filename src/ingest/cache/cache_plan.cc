@@ -30,6 +30,7 @@ struct RankedOffer {
   uint32_t worker = 0;
   HashRange users;
   std::set<std::string_view> keys;
+  uint64_t byte_count = 0;
   uint64_t row_count = 0;  // Of the listed partitions that it has, over all users.
 };
 
@@ -37,14 +38,17 @@ std::vector<RankedOffer> RankOffers(std::span<const ListedPartition> partitions,
                                     const std::map<uint32_t, CacheOffer>& offers) {
   std::vector<RankedOffer> ranked;
   for (const auto& [worker, offer] : offers) {
-    RankedOffer candidate = {worker,
-                             HashRange::Parse(offer.users()),
-                             {offer.partition_keys().begin(), offer.partition_keys().end()}};
-    for (const ListedPartition& listed : partitions) {
-      if (candidate.keys.contains(listed.partition.key))
-        candidate.row_count += listed.estimated_row_count + 1;
+    for (const CacheOffer::Snapshot& snapshot : offer.snapshots()) {
+      RankedOffer candidate = {worker,
+                               HashRange::Parse(snapshot.users()),
+                               {snapshot.partition_keys().begin(), snapshot.partition_keys().end()},
+                               snapshot.byte_count()};
+      for (const ListedPartition& listed : partitions) {
+        if (candidate.keys.contains(listed.partition.key))
+          candidate.row_count += listed.estimated_row_count + 1;
+      }
+      if (candidate.row_count > 0) ranked.push_back(std::move(candidate));
     }
-    if (candidate.row_count > 0) ranked.push_back(std::move(candidate));
   }
   std::ranges::stable_sort(ranked, std::greater(), &RankedOffer::row_count);
   return ranked;
@@ -101,7 +105,7 @@ PlannedCache PlanCache(std::span<const ListedPartition> partitions,
   const std::vector<const RankedOffer*> source_offers = AddSources(ranked, result.plan);
   uint64_t byte_count = 0;
   bool has_capacity = false;
-  for (const RankedOffer& offer : ranked) byte_count += offers.at(offer.worker).byte_count();
+  for (const RankedOffer& offer : ranked) byte_count += offer.byte_count;
   for (const auto& [worker, offer] : offers) has_capacity |= offer.capacity_bytes() > 0;
   for (const auto& [listed, row_count] : partitions) {
     CachePlan::Partition partition;
@@ -135,6 +139,24 @@ void ValidateCachePlan(const CachePlan& plan, uint32_t worker_count) {
     for (const uint32_t source : partition.sources())
       RequireValid(std::cmp_less(source, plan.sources_size()), kIngestSubject, "source");
   }
+}
+
+std::optional<int> FindSourceSnapshot(const CacheOffer& offer, const CachePlan& plan,
+                                      uint32_t source) {
+  const HashRange users = HashRange::Parse(plan.sources(static_cast<int>(source)).users());
+  for (int index = 0; index < offer.snapshots_size(); ++index) {
+    const CacheOffer::Snapshot& snapshot = offer.snapshots(index);
+    const std::set<std::string_view> keys(snapshot.partition_keys().begin(),
+                                          snapshot.partition_keys().end());
+    const auto lacks_partition = [&](const CachePlan::Partition& partition) {
+      return std::ranges::binary_search(partition.sources(), source) &&
+             !keys.contains(partition.key());
+    };
+    if (snapshot.users().first() <= users.first && snapshot.users().last() >= users.last &&
+        std::ranges::none_of(plan.partitions(), lacks_partition))
+      return index;
+  }
+  return std::nullopt;
 }
 
 HashRanges ListUncachedUsers(const CachePlan& plan, const CachePlan::Partition& partition) {

@@ -62,6 +62,10 @@ PlannedCache PlanCache(std::span<const ListedPartition> partitions,
 // Throws kCorruption.
 void ValidateCachePlan(const CachePlan& plan, uint32_t worker_count);
 
+// Returns the index of a snapshot that has all rows of `source`.
+std::optional<int> FindSourceSnapshot(const CacheOffer& offer, const CachePlan& plan,
+                                      uint32_t source);
+
 // Returns the users whose rows in `partition` no source has.
 HashRanges ListUncachedUsers(const CachePlan& plan, const CachePlan::Partition& partition);
 

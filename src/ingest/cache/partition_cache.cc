@@ -8,23 +8,27 @@
 
 namespace dsgd::shuffle {
 
-CacheOffer PartitionCache::OfferSnapshot(std::vector<Buffer> buffers) {
+CacheOffer PartitionCache::OfferSnapshots(std::vector<std::vector<Buffer>> snapshots) {
   const CacheSpec& spec = *context_.spec.cache;
-  CacheOffer offer;
-  offer.set_capacity_bytes(spec.capacity_bytes);
-  offer.set_declines_recording(spec.declines_recording);
-  if (buffers.empty()) return offer;
-  offer.set_byte_count(CountBytes(buffers));
-  offered_ = Snapshot::Decode(std::move(buffers));
-  *offer.mutable_users() = offered_->header.users();
-  for (const SnapshotHeader::Partition& partition : offered_->header.partitions()) {
-    if (CanReuse(partition.facts(), spec.window, spec.half_life))
-      offer.add_partition_keys(partition.key());
+  offer_.set_capacity_bytes(spec.capacity_bytes);
+  offer_.set_declines_recording(spec.declines_recording);
+  for (std::vector<Buffer>& buffers : snapshots) {
+    CacheOffer::Snapshot& offered = *offer_.add_snapshots();
+    offered.set_byte_count(CountBytes(buffers));
+    const SnapshotHeader& header =
+        offered_.emplace_back(Snapshot::Decode(std::move(buffers))).header;
+    *offered.mutable_users() = header.users();
+    for (const SnapshotHeader::Partition& partition : header.partitions()) {
+      if (CanReuse(partition.facts(), spec.window, spec.half_life))
+        offered.add_partition_keys(partition.key());
+    }
   }
-  return offer;
+  return offer_;
 }
 
-void PartitionCache::AcceptPlan(const CachePlan& plan, const InputFacts& facts) {
+void PartitionCache::AcceptPlan(const proto::ingest::Assignment& assignment,
+                                const InputFacts& facts) {
+  const CachePlan& plan = assignment.cache_plan();
   ValidateCachePlan(plan, context_.spec.worker_count);
   RequireValid(context_.spec.cache || plan.partitions().empty(), kIngestSubject, "cache plan");
   plan_ = plan;
@@ -33,31 +37,39 @@ void PartitionCache::AcceptPlan(const CachePlan& plan, const InputFacts& facts) 
   if (!plan.partitions().empty() && facts.layout.stripe_count > 0 &&
       context_.spec.cache->capacity_bytes > 0)
     next_.emplace();
+  for (uint32_t source = 0; std::cmp_less(source, plan.sources_size()); ++source) {
+    if (plan.sources(static_cast<int>(source)).worker() == context_.spec.worker_index &&
+        std::ranges::count(assignment.lost_sources(), source) == 0)
+      served_sources_.push_back(source);
+  }
+}
+
+void PartitionCache::AddLostSources(const proto::ingest::Assignment& assignment) {
+  lost_sources_.insert(assignment.lost_sources().begin(), assignment.lost_sources().end());
 }
 
 Totals PartitionCache::SendSources(const std::function<void()>& before_send, const Outbox& outbox) {
-  const Snapshot snapshot = std::exchange(offered_, std::nullopt).value_or(Snapshot());
-  const uint32_t worker_index = context_.spec.worker_index;
-  // A replacement has offered nothing. The rows of its sources are read again.
-  if (std::ranges::count(context_.spec.replacements, worker_index) > 0) return {};
+  const std::vector<Snapshot> snapshots = std::exchange(offered_, {});
   Totals totals;
-  for (int index = 0; index < plan_.partitions_size(); ++index) {
-    const CachePlan::Partition& planned = plan_.partitions(index);
-    if (planned.sources().empty() ||
-        plan_.sources(static_cast<int>(planned.sources(0))).worker() != worker_index) {
-      continue;
+  for (const uint32_t source : served_sources_) {
+    const std::optional<int> position = FindSourceSnapshot(offer_, plan_, source);
+    RequireValid(position.has_value(), kIngestSubject, "source of a plan");
+    const Snapshot& snapshot = snapshots[position.value_or(0)];
+    for (int index = 0; index < plan_.partitions_size(); ++index) {
+      const CachePlan::Partition& planned = plan_.partitions(index);
+      if (planned.sources().empty() || planned.sources(0) != source) continue;
+      const auto cached = std::ranges::find_if(
+          snapshot.header.partitions(),
+          [&](const auto& partition) { return partition.key() == planned.key(); });
+      MergeTotals(
+          ComputePartitionTotals(AdaptRowFacts(cached->facts(), rules_, planned.layout_location()),
+                                 plan_, index, rules_, context_.spec.options.refit),
+          totals);
     }
-    const auto& partitions = snapshot.header.partitions();
-    const auto cached = std::ranges::find_if(
-        partitions, [&](const auto& partition) { return partition.key() == planned.key(); });
-    RequireValid(cached != partitions.end(), kIngestSubject, "cached partition");
-    MergeTotals(
-        ComputePartitionTotals(AdaptRowFacts(cached->facts(), rules_, planned.layout_location()),
-                               plan_, index, rules_, context_.spec.options.refit),
-        totals);
+    if (std::optional<Snapshot> part = SendSnapshotParts(snapshot, plan_, source, grid_,
+                                                         context_.executor, before_send, outbox))
+      own_parts_[source] = *std::move(part);
   }
-  own_parts_ = SendSnapshotParts(snapshot, plan_, grid_, worker_index, context_.executor,
-                                 before_send, outbox);
   return totals;
 }
 
@@ -97,10 +109,8 @@ void PartitionCache::DropSnapshot() {
   next_.reset();
 }
 
-void PartitionCache::CompleteResult(std::span<const uint32_t> replacements, IngestResult& result) {
-  const auto is_lost = [&](uint32_t source) {
-    return std::ranges::count(replacements, plan_.sources(static_cast<int>(source)).worker()) > 0;
-  };
+void PartitionCache::CompleteResult(IngestResult& result) {
+  const auto is_lost = [&](uint32_t source) { return lost_sources_.contains(source); };
   result.partition_count = counted_partitions_.size();
   result.reused_partition_count = std::ranges::count_if(counted_partitions_, [&](int index) {
     const CachePlan::Partition& partition = plan_.partitions(index);

@@ -6,6 +6,7 @@
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -20,11 +21,14 @@ class PartitionCache {
  public:
   explicit PartitionCache(RoundContext& context) : context_(context) {}
 
-  // On the loop, and only before AcceptPlan. `buffers` are those of a stored snapshot, or none.
-  CacheOffer OfferSnapshot(std::vector<Buffer> buffers);
-
+  // On the loop, and only before AcceptPlan.
+  CacheOffer OfferSnapshots(std::vector<std::vector<Buffer>> snapshots);
   // On the loop, and once.
-  void AcceptPlan(const CachePlan& plan, const InputFacts& facts);
+  void AcceptPlan(const proto::ingest::Assignment& assignment, const InputFacts& facts);
+  // The sources whose rows this worker sends.
+  const std::vector<uint32_t>& GetServedSources() const { return served_sources_; }
+  // On the loop, for each assignment.
+  void AddLostSources(const proto::ingest::Assignment& assignment);
   const CachePlan& GetPlan() const { return plan_; }
 
   // Sends the rows of this worker's sources. Returns the totals of the partitions whose first
@@ -42,11 +46,14 @@ class PartitionCache {
 
   // Sets the counts of partitions, and the snapshot if it fits beside the replicas until it is
   // written.
-  void CompleteResult(std::span<const uint32_t> replacements, IngestResult& result);
+  void CompleteResult(IngestResult& result);
 
  private:
   RoundContext& context_;
-  std::optional<Snapshot> offered_;
+  CacheOffer offer_;
+  std::vector<Snapshot> offered_;  // Like those of offer_.
+  std::vector<uint32_t> served_sources_;
+  std::set<uint32_t> lost_sources_;
   CachePlan plan_;
   PairRules rules_;
   Grid grid_;

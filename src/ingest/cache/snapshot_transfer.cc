@@ -54,35 +54,32 @@ void SendPart(Snapshot part, Executor& executor,
 
 }  // namespace
 
-SnapshotsBySource SendSnapshotParts(const Snapshot& snapshot, const CachePlan& plan,
-                                    const Grid& grid, uint32_t worker_index, Executor& executor,
-                                    const std::function<void()>& before_send,
-                                    const Outbox& outbox) {
-  SnapshotsBySource own_parts;
-  for (uint32_t source = 0; std::cmp_less(source, plan.sources_size()); ++source) {
-    const CachePlan::Source& planned = plan.sources(static_cast<int>(source));
-    if (planned.worker() != worker_index) continue;
-    for (uint32_t worker = 0; worker < grid.segment_count; ++worker) {
-      const HashRange users =
-          HashRange::Parse(planned.users())
-              .Intersect(HashRange::OfStripes(grid.GetFirstStripe(worker),
-                                              grid.GetStripeCount(worker), grid.size));
-      if (users.IsEmpty()) continue;
-      Snapshot part = snapshot;
-      std::erase_if(part.blocks, [&](const Buffer& block) {
-        return GetBlockUsers(block).Intersect(users).IsEmpty();
-      });
-      if (worker == worker_index) {
-        own_parts[source] = std::move(part);
-        continue;
-      }
-      SendPart(std::move(part), executor, [&](PieceKind kind, std::string_view bytes) {
-        before_send();
-        SendPieces({{worker, kFirstSnapshotKey + source * kPieceKindCount + kind, bytes}}, outbox);
-      });
+std::optional<Snapshot> SendSnapshotParts(const Snapshot& snapshot, const CachePlan& plan,
+                                          uint32_t source, const Grid& grid, Executor& executor,
+                                          const std::function<void()>& before_send,
+                                          const Outbox& outbox) {
+  std::optional<Snapshot> own_part;
+  const CachePlan::Source& planned = plan.sources(static_cast<int>(source));
+  for (uint32_t worker = 0; worker < grid.segment_count; ++worker) {
+    const HashRange users =
+        HashRange::Parse(planned.users())
+            .Intersect(HashRange::OfStripes(grid.GetFirstStripe(worker),
+                                            grid.GetStripeCount(worker), grid.size));
+    if (users.IsEmpty()) continue;
+    Snapshot part = snapshot;
+    std::erase_if(part.blocks, [&](const Buffer& block) {
+      return GetBlockUsers(block).Intersect(users).IsEmpty();
+    });
+    if (worker == planned.worker()) {
+      own_part = std::move(part);
+      continue;
     }
+    SendPart(std::move(part), executor, [&](PieceKind kind, std::string_view bytes) {
+      before_send();
+      SendPieces({{worker, kFirstSnapshotKey + source * kPieceKindCount + kind, bytes}}, outbox);
+    });
   }
-  return own_parts;
+  return own_part;
 }
 
 bool IsSnapshotBundle(const Buffer& bundle) { return GetFirstKey(bundle) >= kFirstSnapshotKey; }

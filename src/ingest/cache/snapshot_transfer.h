@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/executor.h"
@@ -16,11 +17,12 @@ namespace dsgd::shuffle {
 
 using SnapshotsBySource = std::map<uint32_t, Snapshot>;
 
-// Sends other workers the blocks that they need of this worker's sources, with the items of those
-// blocks. Returns the parts that stay. It calls `before_send` between bundles.
-SnapshotsBySource SendSnapshotParts(const Snapshot& snapshot, const CachePlan& plan,
-                                    const Grid& grid, uint32_t worker_index, Executor& executor,
-                                    const std::function<void()>& before_send, const Outbox& outbox);
+// Sends other workers the blocks that they need of `source`, with the items of those blocks.
+// Returns the part that stays on the source's worker. It calls `before_send` between bundles.
+std::optional<Snapshot> SendSnapshotParts(const Snapshot& snapshot, const CachePlan& plan,
+                                          uint32_t source, const Grid& grid, Executor& executor,
+                                          const std::function<void()>& before_send,
+                                          const Outbox& outbox);
 
 bool IsSnapshotBundle(const Buffer& bundle);
 

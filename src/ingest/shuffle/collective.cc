@@ -108,7 +108,7 @@ void Collective::DiscardRestartedStreams(uint32_t round, uint32_t previous_gener
     state.ended_relays.clear();
     read_totals_.clear();
   }
-  std::erase_if(state.bundles, [&](const auto& entry) {
+  std::erase_if(state.streams, [&](const auto& entry) {
     return !state.ended_relays.contains(entry.first) &&
            GetStreamStart(round, entry.first, worker_index_) > previous_generation;
   });
@@ -243,7 +243,9 @@ void Collective::HandleData(uint32_t relay, Message message) {
   } else if (round.is_complete || round.ended_relays.contains(relay)) {
     return;
   } else if (is_bundle) {
-    round.bundles[relay].push_back(std::move(message.bytes));
+    Stream& stream = round.streams[relay];
+    stream.byte_count += message.bytes.size();
+    stream.bundles.push_back(std::move(message.bytes));
   } else {
     read_totals_.push_back(std::move(message.bytes));
   }
@@ -350,10 +352,16 @@ void Collective::EndBundles(uint32_t round) {
   }
 }
 
+uint64_t Collective::CountReceivedBytes(uint32_t round) const {
+  uint64_t byte_count = 0;
+  for (const auto& [relay, stream] : rounds_[round].streams) byte_count += stream.byte_count;
+  return byte_count;
+}
+
 std::vector<Buffer> Collective::TakeBundles(uint32_t round) {
   std::vector<Buffer> all;
-  for (auto& [relay, bundles] : std::exchange(rounds_[round].bundles, {})) {
-    std::ranges::move(bundles, std::back_inserter(all));
+  for (auto& [relay, stream] : std::exchange(rounds_[round].streams, {})) {
+    std::ranges::move(stream.bundles, std::back_inserter(all));
   }
   return all;
 }

@@ -71,8 +71,11 @@ class Collective {
   // Declares that this worker has sent all its bundles of `round`.
   void EndBundles(uint32_t round);
   bool HasAllBundles(uint32_t round) const { return rounds_[round].is_complete; }
-  // Call it once the round has all bundles. In generation 0, the bundles of kReadRound may also be
-  // taken earlier; if the round is incomplete when generation 0 ends, all of them arrive again.
+  // Of the bundles that TakeBundles would return.
+  uint64_t CountReceivedBytes(uint32_t round) const;
+  // Call it once the round has all bundles. Those of kReadRound may also be taken earlier. If that
+  // round is incomplete when generation 0 ends, all of them arrive again. Later generations repeat
+  // only some, so the round must then be complete before the next one.
   std::vector<Buffer> TakeBundles(uint32_t round);
 
   bool HasChildTotals(uint32_t round) const;
@@ -97,6 +100,10 @@ class Collective {
     uint64_t queued_bytes = 0;
     uint64_t in_flight_bytes = 0;
   };
+  struct Stream {
+    std::vector<Buffer> bundles;
+    uint64_t byte_count = 0;
+  };
   struct Round {
     // As a source.
     std::vector<Bundle> sent_bundles;
@@ -105,7 +112,7 @@ class Collective {
     // As a relay, in this generation.
     std::set<uint32_t> ended_sources;
     // As a destination.
-    std::map<uint32_t, std::vector<Buffer>> bundles;  // By relay.
+    std::map<uint32_t, Stream> streams;  // By relay.
     std::set<uint32_t> ended_relays;
     bool is_complete = false;
     std::map<uint32_t, Buffer> child_totals;

@@ -96,11 +96,11 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
     facts.pair_rules.half_life = assignment.half_life();
   }
   facts.pair_rules.validation_after = assignment.validation_after();
-  cache_.AcceptPlan(assignment.cache_plan(), facts);
+  cache_.AcceptPlan(assignment, facts);
   records_many_rows_ = !cache_.GetPlan().partitions().empty() &&
                        assignment.estimated_training_rows() >
                            context_.spec.memory_limit_bytes / 8 / kRecordedRowBytes;
-  inbox_ = merged_inbox_ = CreateInbox();
+  inbox_ = CreateInbox();
   sender_.emplace(context_.spec, facts.layout.grid, facts.pair_rules, cache_.GetPlan(),
                   context_.spec.worker_count == 1 ? &inbox_->receiver->GetStore() : nullptr,
                   context_.executor);
@@ -165,6 +165,11 @@ void Pipeline::MergeQueuedRatings() {
   } while (inbox->receiver->MergeQueuedBundles());
 }
 
+void Pipeline::StartMerging() {
+  const std::lock_guard lock(read_mutex_);
+  merged_inbox_ = inbox_;
+}
+
 void Pipeline::StopMerging() {
   const std::lock_guard lock(read_mutex_);
   merged_inbox_.reset();
@@ -212,9 +217,9 @@ void Pipeline::SendInitialShard(uint32_t index, const Buffer& encoded, const Out
   context_.ReleaseFreeMemoryNearLimit();
 }
 
-IngestResult Pipeline::TakeResult(std::span<const uint32_t> replacements) {
+IngestResult Pipeline::TakeResult() {
   auto result = std::get<IngestResult>(std::move(result_));
-  cache_.CompleteResult(replacements, result);
+  cache_.CompleteResult(result);
   return result;
 }
 

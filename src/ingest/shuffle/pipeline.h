@@ -50,10 +50,11 @@ class Pipeline {
   Buffer FinishReading(const NetworkWaiter& wait_for_network, const Outbox& outbox);
 
   // The receiving side of kReadRound, after AcceptAssignment. All but MergeQueuedRatings run on the
-  // loop. That method does nothing after StopMerging, which precedes the next round.
+  // loop. That method acts only from StartMerging to StopMerging, which precedes the next round.
   void PushRatings(std::vector<Buffer> bundles);
   bool HasQueuedRatings() const { return inbox_->receiver->GetQueuedByteCount() > 0; }
   void MergeQueuedRatings();
+  void StartMerging();
   void StopMerging();
   // Forgets the ratings so far. Tasks may still be merging them.
   void DiscardRatings();
@@ -70,7 +71,7 @@ class Pipeline {
   // Makes running and later work throw.
   void Cancel() { context_.Cancel(); }
 
-  IngestResult TakeResult(std::span<const uint32_t> replacements);
+  IngestResult TakeResult();
 
  private:
   struct Inbox {

@@ -100,6 +100,7 @@ SplitDispatcher::Replies SplitDispatcher::DispatchSplits(std::span<const uint32_
   if (std::exchange(generation_, replacements.size()) != replacements.size()) {
     is_dealt_ = is_finished_ = false;
     held_splits_.clear();
+    served_sources_.clear();
     offers_.clear();
     unassigned_splits_.clear();
     unreported_workers_ = CreateIndexSet(replacements.empty() && plan_ ? 0 : speeds_.size());
@@ -108,6 +109,7 @@ SplitDispatcher::Replies SplitDispatcher::DispatchSplits(std::span<const uint32_
     RequireValid(request.worker() < speeds_.size(), kIngestSubject, "requesting worker");
     if (unreported_workers_.erase(request.worker()) > 0) {
       held_splits_.insert(request.held_splits().begin(), request.held_splits().end());
+      served_sources_.insert(request.served_sources().begin(), request.served_sources().end());
       if (request.has_offer()) offers_[request.worker()] = request.offer();
     } else if (!request.has_offer() && !unassigned_splits_.empty()) {
       Assignment& reply = replies.emplace_back(request.worker(), common_).second;
@@ -121,7 +123,8 @@ SplitDispatcher::Replies SplitDispatcher::DispatchSplits(std::span<const uint32_
   if (!unreported_workers_.empty()) return replies;
   if (!std::exchange(is_dealt_, true)) {
     if (!plan_) CreatePlan();
-    ListUnassignedSplits(replacements);
+    FindLostSources();
+    ListUnassignedSplits();
     DealFirstSplits(replies);
   }
   if (unassigned_splits_.empty() && !std::exchange(is_finished_, true)) {
@@ -145,13 +148,27 @@ void SplitDispatcher::CreatePlan() {
       Digest::Compute(common_.listing_version() + plan_->SerializeAsString()).ToHex());
 }
 
-void SplitDispatcher::ListUnassignedSplits(std::span<const uint32_t> replacements) {
+// A source stays lost while any worker holds a split for it, since that worker sends those rows.
+void SplitDispatcher::FindLostSources() {
+  lost_sources_.clear();
+  const auto split_count = static_cast<uint32_t>(splits_.size());
+  for (const uint32_t index : held_splits_) {
+    if (split_count > 0 && index >= split_count) lost_sources_.insert(index / split_count - 1);
+  }
+  for (uint32_t source = 0; std::cmp_less(source, plan_->sources_size()); ++source) {
+    const auto offer = offers_.find(plan_->sources(static_cast<int>(source)).worker());
+    if (!served_sources_.contains(source) &&
+        (offer == offers_.end() || !FindSourceSnapshot(offer->second, *plan_, source)))
+      lost_sources_.insert(source);
+  }
+}
+
+void SplitDispatcher::ListUnassignedSplits() {
   std::vector<std::vector<uint32_t>> offsets;  // Of the indices of a split, by partition.
   for (const CachePlan::Partition& partition : plan_->partitions()) {
     offsets.emplace_back(ListUncachedUsers(*plan_, partition).empty() ? 0 : 1, 0);
     for (const uint32_t source : partition.sources()) {
-      if (std::ranges::count(replacements, plan_->sources(static_cast<int>(source)).worker()) > 0)
-        offsets.back().push_back((source + 1) * splits_.size());
+      if (lost_sources_.contains(source)) offsets.back().push_back((source + 1) * splits_.size());
     }
   }
   const std::vector<uint32_t> whole_split = {0};
@@ -180,6 +197,7 @@ void SplitDispatcher::DealFirstSplits(Replies& replies) {
   }
   for (uint32_t worker = 0; worker < speeds_.size(); ++worker) {
     *assignments[worker].mutable_cache_plan() = *plan_;
+    assignments[worker].mutable_lost_sources()->Assign(lost_sources_.begin(), lost_sources_.end());
     if (worker > 0 && worker <= kListingCopyCount)
       *assignments[worker].mutable_all_splits() = splits_;
     replies.emplace_back(worker, std::move(assignments[worker]));

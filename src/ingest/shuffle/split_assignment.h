@@ -23,8 +23,8 @@ using proto::ingest::SplitRequest;
 // one generation to the next: the workers report the splits that they hold.
 //
 // With a cache, it first waits for the workers' offers, and leaves out the splits that those cover.
-// If the worker of source s is replaced, split i of its partitions is read for its users, under the
-// index i + (s + 1) * split count.
+// A source is lost if its worker is replaced by one without its rows. Split i of the partitions of
+// the lost source s is read for its users, under the index i + (s + 1) * split count.
 class SplitDispatcher {
  public:
   using Replies = std::vector<std::pair<uint32_t, Assignment>>;  // With their workers.
@@ -41,7 +41,8 @@ class SplitDispatcher {
 
  private:
   void CreatePlan();
-  void ListUnassignedSplits(std::span<const uint32_t> replacements);
+  void FindLostSources();
+  void ListUnassignedSplits();
   void DealFirstSplits(Replies& replies);
   void MoveNextSplit(Assignment& assignment);
 
@@ -57,6 +58,8 @@ class SplitDispatcher {
   std::optional<uint32_t> generation_;
   std::set<uint32_t> unreported_workers_;
   std::set<uint32_t> held_splits_;
+  std::set<uint32_t> served_sources_;
+  std::set<uint32_t> lost_sources_;
   std::set<uint32_t> unassigned_splits_;
   bool is_dealt_ = false;
   bool is_finished_ = false;

@@ -121,7 +121,9 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
           .fetched_versions = {definition.fetched_sent_bytes(), definition.fetched_task_bytes()},
           .cache = CacheSpec{context_.worker.segments.GetLimitBytes(),
                              TimeWindow::FromOptions(input), ParseHalfLife(input),
-                             context_.worker.segments.HasDeclinedRecording(definition.job_id())},
+                             context_.worker.segments.GetRecordingPolicy().DecideToDecline(
+                                 definition.job_id(), definition.model(),
+                                 definition.reuses_partitions(), context_.worker.loop.GetTime())},
           .keeps_trained_pairs = true};
 }
 
@@ -142,10 +144,14 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
         },
         &context_.executor);
   };
-  callbacks.load_snapshot =
-      std::bind_front(&IngestHost::LoadSnapshot, this, spec.memory_limit_bytes);
+  callbacks.load_snapshots = std::bind_front(&IngestHost::LoadSnapshots, this,
+                                             context_.definition.reuses_partitions()
+                                                 ? spec.memory_limit_bytes / kSnapshotMemoryDivisor
+                                                 : 0);
+  // The snapshots of a worker serve only its first slot.
+  if (slots_.size() > 1) callbacks.load_snapshots = [](const auto& on_loaded) { on_loaded({}); };
   callbacks.on_recording_failed = [this] {
-    context_.worker.segments.DeclineRecording(context_.definition.job_id());
+    context_.worker.segments.GetRecordingPolicy().RecordFailure(context_.definition.job_id());
     context_.on_failed(
         Error(ErrorCode::kConflict,
               "the rows for the cache of partitions do not fit into memory, so ingest "
@@ -153,6 +159,8 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
   };
   callbacks.on_finished = [this, &slot](IngestResult result) {
     slot.heap_reservation.reset();
+    context_.worker.segments.GetRecordingPolicy().RecordSuccess(
+        context_.definition.job_id(), context_.definition.model(), context_.worker.loop.GetTime());
     if (result.segment) {
       slot.page_reservation = ReserveReplicaPages(
           *result.segment, GetRowBytes(context_.options), context_.definition.replica_count(),
@@ -174,12 +182,15 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
                                          std::move(callbacks));
 }
 
-void IngestHost::LoadSnapshot(uint64_t memory_limit_bytes,
-                              const SegmentStore::BufferCallback& on_loaded) {
-  const bool reuses_partitions = context_.definition.reuses_partitions();
-  context_.worker.segments.LoadSnapshot(
-      CreateSnapshotLabel(context_),
-      reuses_partitions ? memory_limit_bytes / kSnapshotMemoryDivisor : 0, on_loaded);
+void IngestHost::LoadSnapshots(uint64_t max_bytes,
+                               const SegmentStore::SnapshotCallback& on_loaded) {
+  context_.worker.segments.LoadSnapshots(
+      CreateSnapshotLabel(context_), max_bytes,
+      scope_.Bind([this, on_loaded](std::vector<std::vector<Buffer>> snapshots) {
+        snapshot_bytes_ = 0;
+        for (const auto& buffers : snapshots) snapshot_bytes_ += shuffle::CountBytes(buffers);
+        on_loaded(std::move(snapshots));
+      }));
 }
 
 void IngestHost::SetDatasetId(std::string dataset_id) {
@@ -235,6 +246,7 @@ bool IngestHost::IsFetching() const {
 
 void IngestHost::DescribeState(proto::job::WorkerStatus& status) const {
   using Status = proto::job::WorkerStatus;
+  status.set_snapshot_bytes(snapshot_bytes_);
   if (is_abandoned_) return status.set_ingest_state(Status::ABANDONED);
   if (slots_.empty() || slots_.size() < assigned_count_) return;
   if (!std::ranges::all_of(slots_,

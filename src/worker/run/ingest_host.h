@@ -63,7 +63,7 @@ class IngestHost {
 
   IngestSpec CreateSpec(uint32_t index) const;
   void StartSlot(uint32_t index, const std::vector<uint32_t>& replacements);
-  void LoadSnapshot(uint64_t memory_limit_bytes, const SegmentStore::BufferCallback& on_loaded);
+  void LoadSnapshots(uint64_t max_bytes, const SegmentStore::SnapshotCallback& on_loaded);
   void StoreSnapshots();
   void DisconnectFormerHosts(uint64_t previous_generation);
   void Send(uint32_t sender, uint32_t receiver, Packet packet, std::function<void()> on_delivered);
@@ -74,7 +74,9 @@ class IngestHost {
   std::shared_ptr<const Placement> placement_;
   std::vector<SlotHost> hosts_;
   std::map<uint32_t, Slot> slots_;
-  size_t assigned_count_ = 0;  // The slots that the placement gives to this worker.
+  size_t assigned_count_ = 0;    // The slots that the placement gives to this worker.
+  uint64_t snapshot_bytes_ = 0;  // Of those that the last slot has loaded.
+  CallbackScope scope_;
   bool is_abandoned_ = false;
   std::set<Address> peers_;
   std::vector<PeerBatch> early_batches_;  // Of later generations.

@@ -116,11 +116,11 @@ void SegmentStore::LoadSegment(const std::string& dataset_id, uint32_t segment,
       });
 }
 
-void SegmentStore::LoadSnapshot(const SnapshotLabel& label, uint64_t max_bytes,
-                                BufferCallback on_loaded) {
+void SegmentStore::LoadSnapshots(const SnapshotLabel& label, uint64_t max_bytes,
+                                 SnapshotCallback on_loaded) {
   if (!is_scanned_ && scan_deadline_ > loop_.GetTime()) {
     return loop_.PostAfter(kYieldInterval,
-                           scope_.Bind([=, this] { LoadSnapshot(label, max_bytes, on_loaded); }));
+                           scope_.Bind([=, this] { LoadSnapshots(label, max_bytes, on_loaded); }));
   }
   ForgetEvictedEntries();
   const auto rank_entry = [&](const auto& item) {
@@ -132,17 +132,33 @@ void SegmentStore::LoadSnapshot(const SnapshotLabel& label, uint64_t max_bytes,
                       other.model() == label.model(), entry.manifest.stored_at_ms());
   };
   const auto best = std::ranges::max_element(entries_, {}, rank_entry);
-  const bool is_found = best != entries_.end() && std::get<0>(rank_entry(*best));
-  DropEntries([kept = is_found ? best->second.get() : nullptr](const Entry& entry) {
-    return entry.IsSnapshot() && !entry.buffers.empty() && &entry != kept;
+  std::set<std::string> names;
+  uint64_t byte_count = 0;
+  for (const auto& item : entries_) {
+    const Entry& entry = *item.second;
+    if (!std::get<0>(rank_entry(item)) || byte_count + entry.byte_count > max_bytes ||
+        entry.manifest.dataset().id() != best->second->manifest.dataset().id())
+      continue;
+    byte_count += entry.byte_count;
+    names.insert(item.first);
+  }
+  DropEntries([&](const Entry& entry) {
+    const SegmentManifest& manifest = entry.manifest;
+    return entry.IsSnapshot() && !entry.buffers.empty() &&
+           !names.contains(GetSegmentName(manifest.dataset().id(), manifest.segment().segment()));
   });
-  if (!is_found) return loop_.Post([on_loaded = std::move(on_loaded)] { on_loaded({}); });
-  const auto result = std::make_shared<std::vector<Buffer>>();
-  LoadEntry(
-      best->first, [result](std::vector<Buffer> buffers) { *result = std::move(buffers); },
-      [result, on_loaded = std::move(on_loaded)](bool is_loaded) {
-        on_loaded(is_loaded ? std::move(*result) : std::vector<Buffer>());
-      });
+  if (names.empty()) return loop_.Post([on_loaded = std::move(on_loaded)] { on_loaded({}); });
+  const auto snapshots = std::make_shared<std::vector<std::vector<Buffer>>>();
+  const auto pending_count = std::make_shared<size_t>(names.size());
+  for (const std::string& name : names) {
+    const auto result = std::make_shared<std::vector<Buffer>>();
+    LoadEntry(
+        name, [result](std::vector<Buffer> buffers) { *result = std::move(buffers); },
+        [=](bool is_loaded) {
+          if (is_loaded) snapshots->push_back(std::move(*result));
+          if (--*pending_count == 0) on_loaded(std::move(*snapshots));
+        });
+  }
 }
 
 void SegmentStore::LoadEntry(const std::string& name, const BufferCallback& decode,
@@ -201,6 +217,7 @@ void SegmentStore::DropReplacedSnapshots() {
     return entry.IsSnapshot() && std::ranges::any_of(entries_, [&](const auto& item) {
              const SegmentManifest& other = item.second->manifest;
              return item.second->buffers.empty() && retained_ids_->contains(other.dataset().id()) &&
+                    other.dataset().id() != entry.manifest.dataset().id() &&
                     other.snapshot().key() == entry.manifest.snapshot().key() &&
                     other.snapshot().model() == entry.manifest.snapshot().model() &&
                     other.stored_at_ms() > entry.manifest.stored_at_ms();

@@ -15,6 +15,7 @@
 #include "base/release_handle.h"
 #include "engine/segment_data.h"
 #include "storage/cache_evicting_disk.h"
+#include "worker/store/recording_policy.h"
 #include "worker/store/segment_files.h"
 
 namespace dsgd {
@@ -56,18 +57,16 @@ class SegmentStore {
 
   uint64_t GetLimitBytes() const { return options_.limit_bytes; }
   // As StoreSegment, for the snapshot of ingest worker `slot`. It is written before any segment and
-  // evicted after them. Once it is durable and its dataset is retained, it replaces the older ones
-  // of the same key and model.
+  // evicted after them. Once it is durable and its dataset is retained, it replaces those of older
+  // datasets with the same key and model.
   void StoreSnapshot(const std::string& dataset_id, uint32_t slot, const SnapshotLabel& label,
                      std::vector<Buffer> buffers);
-  // As LoadSegment, for the best snapshot for `label` of up to `max_bytes`. It delivers no buffers
-  // if there is none, and drops the other unwritten snapshots.
-  using BufferCallback = std::function<void(std::vector<Buffer>)>;
-  void LoadSnapshot(const SnapshotLabel& label, uint64_t max_bytes, BufferCallback on_loaded);
+  // As LoadSegment, for the best snapshot for `label` and the others of its dataset, up to
+  // `max_bytes` in all. It drops the other unwritten snapshots.
+  using SnapshotCallback = std::function<void(std::vector<std::vector<Buffer>>)>;
+  void LoadSnapshots(const SnapshotLabel& label, uint64_t max_bytes, SnapshotCallback on_loaded);
 
-  // Remembers, for its later attempts, the last job whose recorded rows did not fit into memory.
-  void DeclineRecording(std::string job_id) { declined_job_id_ = std::move(job_id); }
-  bool HasDeclinedRecording(const std::string& job_id) const { return declined_job_id_ == job_id; }
+  RecordingPolicy& GetRecordingPolicy() { return recording_policy_; }
 
   // Deletes the segments and snapshots of all other datasets.
   void RetainDatasets(std::set<std::string> dataset_ids);
@@ -92,6 +91,7 @@ class SegmentStore {
     int overdue_read_count = 0;  // Reads that have timed out and not ended.
     Duration min_load_timeout{};
   };
+  using BufferCallback = std::function<void(std::vector<Buffer>)>;
   using EntryPointer = std::shared_ptr<Entry>;
 
   void AddEntry(const std::string& name, SegmentManifest manifest, std::vector<Buffer> buffers);
@@ -123,11 +123,11 @@ class SegmentStore {
   CacheEvictingDisk& disk_;
   Executor& executor_;
   const SegmentStoreOptions options_;
-  const TimePoint scan_deadline_;  // Until then, LoadSnapshot waits for the first scan.
+  const TimePoint scan_deadline_;  // Until then, LoadSnapshots waits for the first scan.
   std::map<std::string, EntryPointer> entries_;  // By GetSegmentName.
   std::set<std::string> pending_removals_;
   std::optional<std::set<std::string>> retained_ids_;  // Applied to the result of a scan.
-  std::optional<std::string> declined_job_id_;
+  RecordingPolicy recording_policy_;
   uint64_t eviction_count_;
   uint64_t loading_bytes_ = 0;
   uint64_t tick_count_ = 0;

@@ -79,6 +79,29 @@ TEST_F(AttemptControllerTest, FailsAfterFiveMinutesWithoutAWorker) {
   EXPECT_THAT(std::get<JobFailure>(PlanStepAfter(1s)).reason, HasSubstr("no worker"));
 }
 
+TEST_F(AttemptControllerTest, ALostSlotWaitsForTheWorkerThatHasItsSnapshot) {
+  StartAttempt();
+  for (FakeWorkers::Worker& worker : workers.processes) {
+    worker.status.set_ingest_state(WorkerView::Status::RUNNING);
+    worker.status.set_snapshot_bytes(2'000'000'000);
+  }
+  const auto get_new_host = [](const AttemptStep& step) {
+    const Placement& placement = std::get<NewPlacement>(step).state.placement();
+    return GetNode(placement, placement.slot_moves(0).node()).name();
+  };
+  SetHealth({2}, NodeHealth::kUnreachable);
+  EXPECT_TRUE(IsWaiting(PlanStep()));
+  EXPECT_TRUE(IsWaiting(PlanStepAfter(19s)));
+  SetHealth({2}, NodeHealth::kHealthy);
+  EXPECT_TRUE(IsWaiting(PlanStep()));
+  SetHealth({2}, NodeHealth::kUnreachable);
+  EXPECT_TRUE(IsWaiting(PlanStepAfter(1s)));
+  EXPECT_TRUE(IsWaiting(PlanStepAfter(19s)));
+  EXPECT_NE(get_new_host(PlanStepAfter(1s)), "worker-2");
+  workers.Start("worker-2");
+  EXPECT_EQ(get_new_host(PlanStep()), "worker-2");
+}
+
 TEST_F(AttemptControllerTest, ARestartWaitsOnlyIfMostWorkersAreMissing) {
   StartTraining();
   EndCurrentAttempt();

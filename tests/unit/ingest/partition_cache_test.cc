@@ -149,20 +149,92 @@ TEST_F(PartitionCacheTest, SurvivesReplacementsAtAnyTime) {
   const TimePoint start = clean.simulator.GetTime();
   clean.Run();
   const Duration clean_time = clean.simulator.GetTime() - start;
-  for (uint64_t seed = 0; seed < 60; ++seed) {
+  int conflict_count = 0;
+  for (uint64_t seed = 0; seed < 120; ++seed) {
     SCOPED_TRACE(seed);
     SimulatedIngest ingest(spec, seed);
     ingest.snapshots = first_snapshots;
     Simulator& simulator = ingest.simulator;
-    for (uint64_t count = 1 + seed % 2; count > 0; --count) {
+    for (uint64_t count = 1 + seed % (seed < 60 ? 2 : 5); count > 0; --count) {
       simulator.RunFor(simulator.DrawDuration(clean_time / (seed % 3 == 0 ? 1 : 5)));
-      ASSERT_TRUE(ingest.Replace(static_cast<uint32_t>(simulator.DrawInteger(kWorkerCount))));
+      const auto worker = static_cast<uint32_t>(simulator.DrawInteger(kWorkerCount));
+      // The first 60 seeds lose every disk, and the others may also get one back.
+      if (worker < first_snapshots.size()) {
+        ingest.snapshots[worker] = seed < 60 || MixBits(seed + count) % 3 == 0
+                                       ? std::vector<Buffer>()
+                                       : first_snapshots[worker];
+      }
+      ASSERT_TRUE(ingest.Replace(worker));
+    }
+    // If worker 0 is lost before a copy of its plan has arrived, the job starts another attempt.
+    simulator.RunUntil([&] { return ingest.failure || ingest.finished_count == kWorkerCount; },
+                       std::chrono::minutes(10));
+    if (seed >= 60 && ingest.failure && ingest.failure->GetCode() == ErrorCode::kConflict) {
+      EXPECT_LE(++conflict_count, 2);
+      continue;
     }
     FinishNight(spec, ingest);
     if (seed % 10 == 0) {
       EXPECT_EQ(RunNight(CreateSpec(3, kWorkerCount)), 4);
     }
   }
+}
+
+TEST_F(PartitionCacheTest, AWorkerOffersSeveralSnapshots) {
+  RunNight(CreateSpec(1, 5));
+  EXPECT_EQ(RunNight(CreateSpec(2, 3)), 4);
+}
+
+TEST_F(PartitionCacheTest, AReplacementReadsOldPartitionsOnlyIfItLacksTheSnapshot) {
+  RunNight(CreateSpec(1, 3));
+  const Snapshots first_snapshots = snapshots;
+  const IngestSpec spec = CreateSpec(2, 3);
+  for (const bool keeps_disk : {true, false}) {
+    SimulatedIngest ingest(spec, 0);
+    ingest.snapshots = first_snapshots;
+    ingest.Run();
+    if (!keeps_disk) ingest.snapshots[1].clear();
+    ASSERT_TRUE(ingest.Replace(1));
+    EXPECT_EQ(ingest.Run()[1].reused_partition_count, keeps_disk ? 4 : 0);
+    FinishNight(spec, ingest);
+  }
+}
+
+TEST_F(PartitionCacheTest, AReplacementMergesMoreRowsThanItMayRetain) {
+  constexpr uint32_t kWorkerCount = 12;
+  const auto create_spec = [&](int first_day) {
+    const InputOptions input = {.inputs = {"synthetic:users=4000,items=50,days=30"},
+                                .time_column = "day",
+                                .until = fmt::format("2027-01-{:02}", first_day + 25)};
+    return IngestSpec{.options = {.objective = Objective::kPlays, .grid_size = kWorkerCount},
+                      .source = OpenInputSource(input, Objective::kPlays, {}),
+                      .worker_count = kWorkerCount,
+                      .max_retained_bytes = 1'000'000,
+                      .cache = CacheSpec{UINT64_MAX, TimeWindow::FromOptions(input)}};
+  };
+  RunNight(create_spec(1));
+  const Snapshots first_snapshots = snapshots;
+  const IngestSpec spec = create_spec(2);
+  size_t refusal_count = 0;
+  for (int step = 0; step < 8; ++step) {
+    SimulatedIngest ingest(spec, step);
+    ingest.snapshots = first_snapshots;
+    ingest.Run();
+    ingest.snapshots[4].clear();
+    uint64_t sent_bytes = 0;
+    ingest.on_send = [&](Packet& packet) { sent_bytes += shuffle::CountBytes(packet.attachments); };
+    ASSERT_TRUE(ingest.Replace(4));
+    ingest.simulator.RunUntil([&] { return sent_bytes > step * 300'000U; },
+                              std::chrono::minutes(1));
+    if (ingest.Replace(7)) {
+      FinishNight(spec, ingest);
+    } else {
+      ++refusal_count;
+    }
+  }
+  // A further loss is refused only while the merged rows are incomplete.
+  EXPECT_GT(refusal_count, 0);
+  EXPECT_LT(refusal_count, 6);
 }
 
 TEST(CachePlanTest, RecordsTheNewestPartitionsThatFitIntoMemory) {
@@ -173,8 +245,9 @@ TEST(CachePlanTest, RecordsTheNewestPartitionsThatFitIntoMemory) {
   EXPECT_THAT(plan(), testing::Each(std::nullopt));
   offers[0].set_capacity_bytes(1);
   EXPECT_THAT(plan(), testing::ElementsAre(0, 1, std::nullopt));
-  *offers[0].mutable_users() = shuffle::HashRange().ToProto();
-  offers[0].add_partition_keys("c");
+  auto& snapshot = *offers[0].add_snapshots();
+  *snapshot.mutable_users() = shuffle::HashRange().ToProto();
+  snapshot.add_partition_keys("c");
   EXPECT_THAT(plan(), testing::ElementsAre(0, 1, 2));
 }
 

@@ -69,11 +69,20 @@ class SimulatedIngest {
   std::vector<IngestResult> results;
   size_t finished_count = 0;
   std::optional<Error> failure;
-  std::vector<std::vector<Buffer>> snapshots;  // What each worker loads, with IngestSpec::cache.
+  // With IngestSpec::cache, worker i loads those whose index is i modulo the number of workers.
+  std::vector<std::vector<Buffer>> snapshots;
   // May change a packet before it is sent.
   std::function<void(Packet&)> on_send = [](Packet&) {};
 
  private:
+  std::vector<std::vector<Buffer>> ListSnapshots(uint32_t worker) const {
+    std::vector<std::vector<Buffer>> loaded;
+    for (size_t index = worker; index < snapshots.size(); index += workers.size()) {
+      if (!snapshots[index].empty()) loaded.push_back(snapshots[index]);
+    }
+    return loaded;
+  }
+
   IngestCallbacks CreateCallbacks(Worker& worker, uint32_t index) {
     return {.send =
                 [this, &worker](uint32_t peer, Packet packet, std::function<void()> on_delivered) {
@@ -86,11 +95,9 @@ class SimulatedIngest {
                 [this, &worker](uint32_t shard, const std::function<void(Buffer)>& on_fetched) {
                   worker.process.Submit([=, this] { on_fetched(initial_shards_[shard]); });
                 },
-            .load_snapshot =
-                [this, &worker, index](const std::function<void(std::vector<Buffer>)>& on_loaded) {
-                  worker.process.Submit([=, this] {
-                    on_loaded(index < snapshots.size() ? snapshots[index] : std::vector<Buffer>());
-                  });
+            .load_snapshots =
+                [this, &worker, index](const auto& on_loaded) {
+                  worker.process.Submit([=, this] { on_loaded(ListSnapshots(index)); });
                 },
             .on_finished =
                 [this, index](IngestResult result) {

@@ -233,16 +233,17 @@ class SnapshotStoreTest : public SegmentStoreTest {
     return label;
   }
 
-  void StoreSnapshot(const std::string& id, const std::string& model) {
-    process->store.StoreSnapshot(id, 0, CreateLabel(model), {Buffer::CopyFrom(id)});
+  void StoreSnapshot(const std::string& id, const std::string& model, uint32_t slot = 0) {
+    process->store.StoreSnapshot(id, slot, CreateLabel(model), {Buffer::CopyFrom(id)});
     simulator.RunFor(100ms);
   }
 
-  // Returns the id of the snapshot's dataset, or "" if none loads.
+  // Returns the id of the dataset once for each snapshot that loads.
   std::string LoadSnapshot(const SnapshotLabel& label) {
     std::optional<std::string> id;
-    process->store.LoadSnapshot(label, UINT64_MAX, [&](const std::vector<Buffer>& buffers) {
-      id = buffers.empty() ? "" : buffers[0].AsText();
+    process->store.LoadSnapshots(label, UINT64_MAX, [&](const auto& snapshots) {
+      id = "";
+      for (const std::vector<Buffer>& buffers : snapshots) id->append(buffers[0].AsText());
     });
     simulator.RunFor(100ms);
     return id.value();
@@ -268,6 +269,32 @@ TEST_F(SnapshotStoreTest, ReplacesThePreviousOneOnlyWhenItsJobHasSucceeded) {
   process->store.RetainDatasets({"a"});
   EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "");
   EXPECT_EQ(disk.GetUsedBytes(), 0);
+}
+
+TEST_F(SnapshotStoreTest, KeepsAndLoadsThoseOfTwoSlots) {
+  StoreSnapshot("a", "music");
+  StoreSnapshot("b", "music", 3);
+  StoreSnapshot("b", "music", 7);
+  process->store.RetainDatasets({"a", "b"});
+  simulator.RunFor(1s);
+  RestartAfterPowerCut();
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "bb");
+}
+
+TEST(RecordingPolicyTest, DeclinesForAWeekAfterAJobThatFitsOnlyWithoutTheCache) {
+  RecordingPolicy policy;
+  const TimePoint now;
+  policy.RecordFailure("too large");
+  EXPECT_TRUE(policy.DecideToDecline("too large", "music", true, now));
+  EXPECT_FALSE(policy.DecideToDecline("first", "music", true, now));
+  policy.RecordFailure("first");
+  policy.RecordSuccess("first", "music", now);
+  policy.RecordSuccess("second", "music", now + 24h);
+  EXPECT_TRUE(policy.DecideToDecline("third", "music", true, now + 48h));
+  EXPECT_FALSE(policy.DecideToDecline("third", "video", true, now + 48h));
+  EXPECT_FALSE(policy.DecideToDecline("third", "music", true, now + 7 * 24h));
+  EXPECT_FALSE(policy.DecideToDecline("forced", "music", false, now + 48h));
+  EXPECT_FALSE(policy.DecideToDecline("third", "music", true, now + 48h));
 }
 
 TEST_F(SnapshotStoreTest, PrefetchesTheNewestOneOnceItsJobHasEnded) {
