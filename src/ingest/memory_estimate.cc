@@ -282,6 +282,15 @@ MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
   return estimate;
 }
 
+uint64_t EstimateVersionBytes(const JobSize& size) {
+  const uint64_t rating_count = size.keeps_known_items ? GetShare(size, size.rating_count) : 0;
+  return size.replicas_per_worker *
+         (GetSegmentRowBytes(size) + EstimateIdTextBytes(size) +
+          GetShare(size, size.user_count + size.item_count) * sizeof(uint64_t) +
+          rating_count * kPackedBytesPerRating +
+          std::min(rating_count, size.item_count) * sizeof(uint64_t));
+}
+
 uint64_t CountFittingReplicas(const JobSize& size, uint64_t limit_bytes) {
   return (limit_bytes - std::min(limit_bytes, EstimateSharedBytes(size))) /
          EstimateReplicaBytes(size);

@@ -35,6 +35,9 @@ MemoryEstimate EstimateWorkerMemory(const JobSize& size);
 // part of all hashes that the user sample covers.
 uint64_t EstimateVersionShuffleBytes(const JobSize& size, double sampled_share);
 
+// Returns the bytes that the job's version takes on the disk of a worker with all its replicas.
+uint64_t EstimateVersionBytes(const JobSize& size);
+
 // Returns the highest replicas_per_worker whose training_bytes are at most `limit_bytes`.
 uint64_t CountFittingReplicas(const JobSize& size, uint64_t limit_bytes);
 

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/json.h"
 #include "ingest/memory_estimate.h"
 #include "ingest/memory_limit.h"
 
@@ -113,8 +114,8 @@ void SegmentRestorer::CheckMemoryBesideTransfer() const {
   }
 }
 
-uint64_t SegmentRestorer::EstimateTrainingBytes(const proto::job::Dataset& dataset) const {
-  const auto summary = Json::parse(dataset.summary_json()).get<DatasetSummary>();
+JobSize SegmentRestorer::DescribeJobSize(const proto::job::Dataset& dataset) const {
+  const auto summary = ParseJsonText(dataset.summary_json()).get<DatasetSummary>();
   JobSize size = GetJobSize(summary, ParseOptions(definition_));
   size.worker_count = dataset.segment_count();
   size.max_stripe_count = dataset.max_stripe_count();
@@ -124,7 +125,20 @@ uint64_t SegmentRestorer::EstimateTrainingBytes(const proto::job::Dataset& datas
   size.has_initial_users |= order_.resumes_checkpoint();
   size.previous_rank = definition_.previous_rank();
   size.keeps_known_items = definition_.keeps_known_items();
-  return EstimateWorkerMemory(size).training_bytes;
+  return size;
+}
+
+uint64_t SegmentRestorer::EstimateTrainingBytes(const proto::job::Dataset& dataset) const {
+  return EstimateWorkerMemory(DescribeJobSize(dataset)).training_bytes;
+}
+
+void SegmentRestorer::SetDataset(const proto::job::Dataset& dataset) {
+  const bool is_new = !dataset_ || dataset_->id() != dataset.id();
+  dataset_ = dataset;
+  if (!is_new || dataset.segment_count() == 0) return;
+  JobSize size = DescribeJobSize(dataset);
+  size.replicas_per_worker = definition_.replicas_per_worker();
+  context_.segments.SetExpectedBlobBytes(EstimateVersionBytes(size));
 }
 
 void SegmentRestorer::ListSegments() {

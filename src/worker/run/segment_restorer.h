@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/release_handle.h"
+#include "ingest/job_size.h"
 #include "protocol/job.pb.h"
 #include "worker/replica/segment_cache.h"
 #include "worker/worker.h"
@@ -38,7 +39,7 @@ class SegmentRestorer final : public SegmentCache {
   std::vector<std::shared_ptr<SegmentData>> TakeSegments();
 
   // The methods of SegmentCache do nothing before this call.
-  void SetDataset(const proto::job::Dataset& dataset) { dataset_ = dataset; }
+  void SetDataset(const proto::job::Dataset& dataset);
   void StoreSegment(const SegmentData& data, bool is_owner) override;
   bool TryLoadSegment(uint32_t segment,
                       std::function<void(std::shared_ptr<SegmentData>)> on_loaded) override;
@@ -46,6 +47,7 @@ class SegmentRestorer final : public SegmentCache {
 
  private:
   std::vector<proto::job::StoredDataset> ListUsableDatasets() const;
+  JobSize DescribeJobSize(const proto::job::Dataset& dataset) const;
   uint64_t EstimateTrainingBytes(const proto::job::Dataset& dataset) const;
   void ListSegments();
   void ListInput();

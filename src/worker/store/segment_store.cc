@@ -369,7 +369,11 @@ void SegmentStore::MeasureFreeSpace(std::function<void(uint64_t)> on_measured) {
 
 // The cache leaves at least as much space free as it uses.
 void SegmentStore::AdmitEntry(const std::string& name, uint64_t free_bytes) {
-  const uint64_t budget = std::min(options_.limit_bytes, free_bytes / 2 + CountAdmittedBytes() / 2);
+  const uint64_t half_bytes = free_bytes / 2 + CountAdmittedBytes() / 2;
+  const uint64_t snapshot_budget = std::min(options_.limit_bytes, half_bytes);
+  // What RunTick allows after the commit.
+  const uint64_t budget = std::min(
+      snapshot_budget, (half_bytes - std::min(half_bytes, expected_blob_bytes_ / 2)) / 5 * 8);
   const EntryPointer entry = entries_.at(name);
   const std::string& dataset_id = entry->manifest.dataset().id();
   uint64_t dataset_bytes = entry->byte_count;
@@ -378,9 +382,10 @@ void SegmentStore::AdmitEntry(const std::string& name, uint64_t free_bytes) {
       dataset_bytes += other->byte_count;
     }
   }
-  if (dataset_bytes > budget) {
+  if (const uint64_t limit = entry->IsSnapshot() ? snapshot_budget : budget;
+      dataset_bytes > limit) {
     spdlog::warn("segment {} is not stored: its dataset needs {} bytes, and the cache may use {}",
-                 name, dataset_bytes, budget);
+                 name, dataset_bytes, limit);
     return DropEntry(name);
   }
   entry->is_admitted = true;

@@ -75,6 +75,9 @@ class SegmentStore {
   void CancelWrites(const std::string& kept_dataset_id = "");
   // Starts no further write while the result of the last call exists.
   ReleaseHandle PauseWrites();
+  // Sets the size of the blobs that the running job will write. A blob that finds the disk full
+  // evicts the snapshots too, so segments and the entries of other jobs leave that much room.
+  void SetExpectedBlobBytes(uint64_t byte_count) { expected_blob_bytes_ = byte_count; }
 
  private:
   struct Entry {
@@ -129,6 +132,7 @@ class SegmentStore {
   std::optional<std::set<std::string>> retained_ids_;  // Applied to the result of a scan.
   RecordingPolicy recording_policy_;
   uint64_t eviction_count_;
+  uint64_t expected_blob_bytes_ = 0;
   uint64_t loading_bytes_ = 0;
   uint64_t tick_count_ = 0;
   bool is_scanned_ = false;

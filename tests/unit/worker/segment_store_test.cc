@@ -309,6 +309,18 @@ TEST_F(SnapshotStoreTest, PrefetchesTheNewestOneOnceItsJobHasEnded) {
   EXPECT_EQ(file_names, std::vector<std::string>{"b-1000000.0"});
 }
 
+TEST_F(SnapshotStoreTest, SurvivesTheCommitOfAJobWhoseSegmentsWouldFillTheDisk) {
+  disk.SetCapacity(7 * kSegmentBytes);
+  process->store.SetExpectedBlobBytes(5 * kSegmentBytes);
+  StoreSnapshot("a", "music");
+  for (const uint32_t segment : {0, 1, 2}) StoreSegment("a", segment);
+  blob_disk.WriteFile("shards", Buffer::Allocate(5 * kSegmentBytes));
+  simulator.RunFor(2s);
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "a");
+  EXPECT_TRUE(TryLoadSegment("a", 0));
+  EXPECT_FALSE(TryLoadSegment("a", 1));
+}
+
 TEST_F(SnapshotStoreTest, OutlastsTheSegmentsOfASweep) {
   StoreSnapshot("a", "music");
   StoreSegment("a");
