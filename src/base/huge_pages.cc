@@ -41,7 +41,9 @@ std::byte* MapNewPages(size_t size) {
                            MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (start == MAP_FAILED) return nullptr;
   const PageRange range(static_cast<std::byte*>(start), mapped_size + kHugePageBytes);
-  const size_t offset = kHugePageBytes - reinterpret_cast<uintptr_t>(start) % kHugePageBytes;
+  // A gap remains after it. The kernel would merge it with its neighbour, and any change of a
+  // memory area waits for the page faults in it.
+  const size_t offset = -reinterpret_cast<uintptr_t>(start) % kHugePageBytes;
   UnmapRange(range.first(offset));
   UnmapRange(range.subspan(offset + mapped_size));
   madvise(&range[offset], RoundDownToHugePages(size), MADV_HUGEPAGE);
@@ -80,11 +82,13 @@ struct PageCache {
     return std::exchange(new_pages, new_pages.subspan(size)).data();
   }
 
-  void ReleaseRange(PageRange range) {
+  // Returns whether it is cached.
+  bool ReleaseRange(PageRange range) {
     std::unique_lock lock(mutex);
     if (handle_count == 0) {
       lock.unlock();
-      return UnmapRange(range);
+      UnmapRange(range);
+      return false;
     }
     byte_count += range.size();
     const auto join_next = [this](auto entry) {
@@ -94,6 +98,7 @@ struct PageCache {
     const auto entry = range_sizes.emplace(range.data(), range.size()).first;
     join_next(entry);
     if (entry != range_sizes.begin()) join_next(std::prev(entry));
+    return true;
   }
 
   size_t AddHandles(int count) {
@@ -177,11 +182,12 @@ size_t GetHugePageCacheBytes() {
 }
 
 bool TryGrowHugePageCache(size_t size) {
-  std::byte* const data = GetCache().TakeNewPages(size);
+  // The cached pages of a shared mapping could not be moved while the others are being touched.
+  std::byte* const data =
+      size >= kMinRoundedBytes ? MapNewPages(size) : GetCache().TakeNewPages(size);
   if (data == nullptr) return false;
   for (size_t offset = 0; offset < size; offset += getpagesize()) data[offset] = std::byte{0};
-  GetCache().ReleaseRange({data, size});
-  return true;
+  return GetCache().ReleaseRange({data, size});
 }
 
 }  // namespace dsgd

@@ -14,18 +14,21 @@ ReleaseHandle ReserveReplicaPages(const SegmentData& segment, size_t row_bytes,
                                   Executor& executor) {
   constexpr int64_t kStepBytes = 16 * kHugePageBytes;
   replica_count = std::min(replica_count, segment.grid.segment_count);
-  size_t byte_count = 0;
-  for (const Buffer& buffer : segment.Encode())
-    byte_count += (replica_count - 1) * RoundDownToHugePages(buffer.size());
+  size_t table_bytes = 0;
   for (const StripeData& stripe : segment.stripes) {
     for (const size_t row_count : {stripe.GetUserCount(), stripe.GetItemCount()})
-      byte_count += replica_count * RoundDownToHugePages(row_count * row_bytes);
+      table_bytes += replica_count * RoundDownToHugePages(row_count * row_bytes);
   }
+  size_t byte_count = table_bytes;
+  for (const Buffer& buffer : segment.Encode())
+    byte_count += (replica_count - 1) * RoundDownToHugePages(buffer.size());
   const size_t cached_bytes = GetHugePageCacheBytes();
   if (cached_bytes > byte_count)
     executor.Submit([size = cached_bytes - byte_count] { ShrinkHugePageCache(size); });
   if (cached_bytes >= byte_count) return {};
-  const auto missing_bytes = std::make_shared<std::atomic<int64_t>>(byte_count - cached_bytes);
+  // The tasks that decode the copies touch the pages that those lack.
+  const auto missing_bytes =
+      std::make_shared<std::atomic<int64_t>>(std::min(table_bytes, byte_count - cached_bytes));
   // Half of the threads leave the processors that the network needs.
   for (size_t task = 0; 2 * task < executor.GetThreadCount(); ++task) {
     executor.Submit([missing_bytes, memory_limit_bytes] {

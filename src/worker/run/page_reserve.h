@@ -1,6 +1,5 @@
 // Touches the memory of a job's replicas while the threads wait for the copies to the standbys, so
-// that neither the event loop nor the first pass waits for new pages
-// (journal/design/ingest-cluster.md).
+// that the first pass does not wait for new pages (journal/design/segment-copies.md).
 #pragma once
 
 #include <cstdint>
