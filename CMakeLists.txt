@@ -48,6 +48,7 @@ find_package(protobuf CONFIG REQUIRED)
 find_package(rapidcheck CONFIG REQUIRED)
 find_package(spdlog CONFIG REQUIRED)
 find_library(XXHASH_LIBRARY xxhash REQUIRED)
+find_library(ZSTD_LIBRARY zstd REQUIRED)
 
 enable_testing()
 include(GoogleTest)
@@ -99,7 +100,7 @@ dsgd_add_module(refresh dsgd_local dsgd_ranking)
 
 dsgd_add_module(client dsgd_ingest dsgd_ranking)
 
-dsgd_add_module(worker dsgd_ingest dsgd_ranking dsgd_blob)
+dsgd_add_module(worker dsgd_ingest dsgd_ranking dsgd_blob ${ZSTD_LIBRARY})
 
 dsgd_add_module(meta dsgd_net dsgd_storage absl::crc32c absl::strings)
 

@@ -25,6 +25,7 @@ dependencies:
   - fmt
   - nlohmann_json>=3.12
   - xxhash>=0.8
+  - zstd
   - prometheus-cpp
   - cpp-httplib>=0.43
   # Run time

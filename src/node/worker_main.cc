@@ -29,10 +29,13 @@ void RunWorkerNode(const NodeConfig& config) {
                                  const std::string& name) { PosixDisk(directory).ReadFile(name); };
   SegmentStore segments(runtime.loop, runtime.blob_disk, segment_pool,
                         {cache_bytes, DSGD_VERSION, prefetch_file});
+  // Four threads encode and decode about 2 GB/s.
+  ThreadPool copy_pool(std::min<size_t>(runtime.identity.thread_count, 4));
   const Worker worker(
       {.loop = runtime.loop,
        .network = runtime.network,
        .executor = runtime.compute_pool,
+       .copy_executor = copy_pool,
        .link = runtime.link,
        .blobs = runtime.blobs,
        .segments = segments,

@@ -30,6 +30,8 @@ struct WorkerContext {
   EventLoop& loop;
   Network& network;
   Executor& executor;
+  // Encodes and decodes the copies of segments, which must not wait behind the tasks of training.
+  Executor& copy_executor;
   CoordinatorLink& link;
   BlobService& blobs;
   SegmentStore& segments;

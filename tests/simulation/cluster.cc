@@ -40,6 +40,7 @@ SimulatedCluster::Process::Process(SimulatedCluster& cluster, const NodeIdentity
       .loop = loop,
       .network = network,
       .executor = loop,
+      .copy_executor = loop,
       .link = link,
       .blobs = blobs,
       .segments = *segments,

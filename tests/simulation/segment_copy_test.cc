@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr int kSegment = 2;
 constexpr uint64_t kSeedCount = 2;
+constexpr uint64_t kPartBytes = 256 << 10;  // Before compression.
 
 enum class SourceRole : uint8_t { kOwner, kOtherMember };
 
@@ -54,7 +55,7 @@ void CrashSourceBetweenParts(const Script& script, SourceRole role) {
     if (!message.has_ratings_reply() || message.ratings_reply() != kSegment) return;
     uint64_t& received_bytes = observation->received_bytes[receiver];
     const bool is_first_part = received_bytes == 0;
-    for (const Buffer& slice : packet.attachments) received_bytes += slice.size();
+    received_bytes += kPartBytes;
     uint64_t total_bytes = 0;
     for (const uint64_t size : message.ratings_buffer_sizes()) total_bytes += size;
     const bool is_owner = sender == script.ListMembers(kSegment).front();

@@ -1,5 +1,7 @@
 #include "worker/replica/replica_host.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -118,11 +120,11 @@ bool ReplicaHost::TryLoadRatings(uint32_t segment, Slot& slot) {
   if (slot.is_loading || slot.ratings_source) return slot.is_loading;
   const auto on_loaded =
       [this, segment, since_generation = slot.since_generation](std::shared_ptr<SegmentData> data) {
-        const auto entry = slots_.find(segment);
-        if (entry == slots_.end() || entry->second.since_generation != since_generation) return;
-        entry->second.is_loading = false;
-        entry->second.stored_data = std::move(data);
-        RequestRatings(segment, entry->second);
+        Slot* current = FindSlot(segment, since_generation);
+        if (current == nullptr) return;
+        current->is_loading = false;
+        current->stored_data = std::move(data);
+        RequestRatings(segment, *current);
       };
   return slot.is_loading = context_.cache.TryLoadSegment(segment, scope_.Bind(on_loaded));
 }
@@ -235,53 +237,93 @@ void ReplicaHost::SendRatings(const PeerBatch& request, Slot& slot) {
   const bool is_fetched =
       slot.fetcher && !message.omits_ratings() && slot.fetcher->HasPart(message.ratings_part());
   if (!slot.data && !is_fetched) return slot.early_requests.push_back(request);
+  const uint32_t segment = message.ratings_request();
   // A member asks two sources for its last parts, so one request may arrive after its copy has
   // ended.
-  const Member* requester = FindMember(*placement_, message.ratings_request(), message.sender());
-  if (requester == nullptr || requester->stage() != Member::COPYING) return;
-  PeerBatch reply;
+  const auto is_awaited = [this, segment, node = message.sender(),
+                           since_generation = slot.since_generation] {
+    const Member* requester = FindMember(*placement_, segment, node);
+    return requester != nullptr && requester->stage() == Member::COPYING &&
+           FindSlot(segment, since_generation) != nullptr;
+  };
+  if (!is_awaited()) return;
+  const auto reply = std::make_shared<PeerBatch>();
+  reply->message.set_ratings_reply(segment);
   if (message.omits_ratings()) {
-    reply.message.set_omits_ratings(true);
+    reply->message.set_omits_ratings(true);
     for (const StripeData& stripe : slot.data->stripes)
-      reply.attachments.push_back(stripe.initial_shard);
-  } else {
-    RatingsPart part = RatingsPart::Slice(
-        slot.fetcher ? slot.fetcher->GetBuffers() : slot.data->Encode(), message.ratings_part());
-    reply.message.set_ratings_part(part.index);
-    reply.message.mutable_ratings_buffer_sizes()->Assign(part.buffer_sizes.begin(),
-                                                         part.buffer_sizes.end());
-    reply.attachments = std::move(part.slices);
+      reply->attachments.push_back(stripe.initial_shard);
+    return Send(message.sender(), Channel::kRepair, std::move(*reply));
   }
-  reply.message.set_ratings_reply(message.ratings_request());
-  Send(message.sender(), Channel::kRepair, std::move(reply));
+  const auto source = slot.fetcher ? slot.fetcher->GetTarget()
+                                   : std::make_shared<PartedBuffers>(slot.data->Encode());
+  RunCopyTask(
+      [source, reply, index = message.ratings_part()] {
+        WriteRatingsPart(source->EncodePart(index), *reply);
+      },
+      [this, reply, is_awaited, node = message.sender()] {
+        if (is_awaited()) Send(node, Channel::kRepair, std::move(*reply));
+      });
 }
 
 void ReplicaHost::AcceptRatings(const PeerBatch& reply, Slot& slot) {
-  const proto::job::PeerMessage& message = reply.message;
-  if (!message.omits_ratings()) {
-    if (!slot.fetcher) return;
-    SegmentFetcher& fetcher = *slot.fetcher;
-    const auto& sizes = message.ratings_buffer_sizes();
-    fetcher.AcceptPart(message.sender(),
-                       {message.ratings_part(), {sizes.begin(), sizes.end()}, reply.attachments});
-    for (const PeerBatch& request : std::exchange(slot.early_requests, {}))
-      SendRatings(request, slot);
-    if (!fetcher.IsComplete()) return RequestParts(message.ratings_reply(), fetcher);
-    slot.data = std::make_shared<SegmentData>(SegmentData::Decode(fetcher.GetBuffers()));
-    slot.fetcher.reset();
-    context_.cache.StoreSegment(*slot.data, /*is_owner=*/false);
-  } else if (slot.stored_data) {
-    std::vector<StripeData>& stripes = slot.stored_data->stripes;
-    if (reply.attachments.size() != stripes.size()) {
-      throw Error(ErrorCode::kCorruption, "{} initial shards for {} stripes",
-                  reply.attachments.size(), stripes.size());
-    }
-    for (size_t index = 0; index < stripes.size(); ++index) {
-      stripes[index].initial_shard = reply.attachments[index];
-    }
-    slot.data = std::move(slot.stored_data);
+  if (!reply.message.omits_ratings()) return AcceptPart(reply, slot);
+  if (!slot.stored_data) return;
+  std::vector<StripeData>& stripes = slot.stored_data->stripes;
+  if (reply.attachments.size() != stripes.size()) {
+    throw Error(ErrorCode::kCorruption, "{} initial shards for {} stripes",
+                reply.attachments.size(), stripes.size());
   }
+  for (size_t index = 0; index < stripes.size(); ++index) {
+    stripes[index].initial_shard = reply.attachments[index];
+  }
+  slot.data = std::move(slot.stored_data);
   context_.on_replicas_changed();
+}
+
+void ReplicaHost::AcceptPart(const PeerBatch& reply, Slot& slot) {
+  if (!slot.fetcher) return;
+  const uint32_t segment = reply.message.ratings_reply();
+  const RatingsPart part = ReadRatingsPart(reply);
+  if (slot.fetcher->AcceptPart(reply.message.sender(), part)) {
+    const std::shared_ptr<PartedBuffers>& target = slot.fetcher->GetTarget();
+    RunCopyTask([target, part] { target->DecodePart(part); },
+                [this, segment, target = std::weak_ptr(target), index = part.index,
+                 since_generation = slot.since_generation] {
+                  Slot* current = FindSlot(segment, since_generation);
+                  if (current != nullptr && current->fetcher && !target.expired() &&
+                      current->fetcher->GetTarget() == target.lock()) {
+                    FinishPart(segment, index, *current);
+                  }
+                });
+  }
+  RequestParts(segment, *slot.fetcher);
+}
+
+void ReplicaHost::FinishPart(uint32_t segment, uint32_t index, Slot& slot) {
+  SegmentFetcher& fetcher = *slot.fetcher;
+  fetcher.FinishPart(index);
+  for (const PeerBatch& request : std::exchange(slot.early_requests, {}))
+    SendRatings(request, slot);
+  if (!fetcher.IsComplete()) return RequestParts(segment, fetcher);
+  spdlog::debug("finished copying a segment");
+  slot.data = std::make_shared<SegmentData>(SegmentData::Decode(fetcher.GetTarget()->GetBuffers()));
+  slot.fetcher.reset();
+  context_.cache.StoreSegment(*slot.data, /*is_owner=*/false);
+  context_.on_replicas_changed();
+}
+
+void ReplicaHost::RunCopyTask(std::function<void()> work, std::function<void()> on_success) {
+  RunInBackground(
+      context_.copy_executor, context_.replica.loop, std::move(work),
+      scope_.Bind([this, on_success = std::move(on_success)](const std::optional<Error>& error) {
+        try {
+          if (error) return context_.replica.on_failed(*error);
+          on_success();
+        } catch (...) {
+          context_.replica.on_failed(GetCurrentError());
+        }
+      }));
 }
 
 void ReplicaHost::ReceiveTraining(PeerBatch batch) {
@@ -359,6 +401,12 @@ void ReplicaHost::InstallSnapshot(PeerBatch& batch) {
   }
   slot.replica = std::move(replica);
   context_.on_replicas_changed();
+}
+
+ReplicaHost::Slot* ReplicaHost::FindSlot(uint32_t segment, uint64_t since_generation) {
+  const auto slot = slots_.find(segment);
+  return slot != slots_.end() && slot->second.since_generation == since_generation ? &slot->second
+                                                                                   : nullptr;
 }
 
 Replica* ReplicaHost::FindReplica(uint32_t segment) {

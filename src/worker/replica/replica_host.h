@@ -25,6 +25,7 @@ struct ReplicaHostContext {
   // The host sets request_poll, send_batch and get_peer_load.
   ReplicaContext replica;
   Network& network;
+  Executor& copy_executor;  // As in WorkerContext.
   SegmentCache& cache;
   proto::job::RunId run;
   std::function<bool()> has_lease;
@@ -89,10 +90,14 @@ class ReplicaHost {
   void RequestParts(uint32_t segment, SegmentFetcher& fetcher);
   void SendRatings(const PeerBatch& request, Slot& slot);
   void AcceptRatings(const PeerBatch& reply, Slot& slot);
+  void AcceptPart(const PeerBatch& reply, Slot& slot);
+  void FinishPart(uint32_t segment, uint32_t index, Slot& slot);
+  void RunCopyTask(std::function<void()> work, std::function<void()> on_success);
   void ReceiveTraining(PeerBatch batch);
   void ReceiveStatistics(const PeerBatch& batch);
   void ReceiveProgress(uint32_t node, const proto::job::Progress& progress);
   void InstallSnapshot(PeerBatch& batch);
+  Slot* FindSlot(uint32_t segment, uint64_t since_generation);
   Replica* FindReplica(uint32_t segment);
   std::vector<Replica*> ListReplicas();
   const Grid* FindGrid() const;

@@ -1,49 +1,14 @@
 #include "worker/replica/segment_fetcher.h"
 
-#include <spdlog/spdlog.h>
-
-#include <algorithm>
-#include <numeric>
 #include <ranges>
-
-#include "base/error.h"
-#include "base/packed_words.h"
 
 namespace dsgd {
 namespace {
 
 constexpr size_t kMaxRequestsPerSource = 3;
-// The transport reassembles only the slices that span two of its chunks.
-constexpr uint64_t kMaxSliceBytes = 32 << 10;
-
-uint64_t GetPartBytes(const std::vector<uint64_t>& buffer_sizes) {
-  return std::clamp<uint64_t>(std::reduce(buffer_sizes.begin(), buffer_sizes.end()) / 16, 256 << 10,
-                              4 << 20);
-}
-
-RatingsPart SliceBuffers(const std::vector<Buffer>& buffers, uint32_t index) {
-  RatingsPart part{index};
-  for (const Buffer& buffer : buffers) part.buffer_sizes.push_back(buffer.size());
-  uint64_t remaining_bytes = GetPartBytes(part.buffer_sizes);
-  uint64_t skipped_bytes = index * remaining_bytes;
-  for (const Buffer& buffer : buffers) {
-    const uint64_t offset = std::min(skipped_bytes, buffer.size());
-    const uint64_t size = std::min(remaining_bytes, buffer.size() - offset);
-    for (uint64_t start = 0; start < size; start += kMaxSliceBytes)
-      part.slices.push_back(buffer.Slice(offset + start, std::min(kMaxSliceBytes, size - start)));
-    skipped_bytes -= offset;
-    remaining_bytes -= size;
-  }
-  return part;
-}
+constexpr size_t kMaxDecodingPartCount = 6;  // With more, no further part is requested.
 
 }  // namespace
-
-RatingsPart RatingsPart::Slice(const std::vector<Buffer>& buffers, uint32_t index) {
-  RatingsPart part = SliceBuffers(buffers, index);
-  for (Buffer& slice : part.slices) slice = PackWords(slice);
-  return part;
-}
 
 std::optional<uint32_t> SegmentFetcher::FindPart(bool is_ascending,
                                                  const std::set<uint32_t>& excluded,
@@ -60,6 +25,7 @@ std::optional<uint32_t> SegmentFetcher::FindPart(bool is_ascending,
 
 std::vector<SegmentFetcher::Request> SegmentFetcher::TakeRequests() {
   std::vector<Request> requests;
+  if (decoding_parts_.size() > kMaxDecodingPartCount) return requests;
   while (owner_requests_.size() < kMaxRequestsPerSource) {
     std::optional<uint32_t> part =
         FindPart(is_owner_order_ascending_, owner_requests_, other_requests_);
@@ -80,30 +46,22 @@ std::vector<SegmentFetcher::Request> SegmentFetcher::TakeRequests() {
 }
 
 void SegmentFetcher::Restart(const std::vector<uint64_t>& buffer_sizes) {
-  buffers_.clear();
-  for (const uint64_t size : buffer_sizes) buffers_.push_back(Buffer::Allocate(size));
-  part_count_ =
-      std::reduce(buffer_sizes.begin(), buffer_sizes.end()) / GetPartBytes(buffer_sizes) + 1;
+  target_ = std::make_shared<PartedBuffers>(buffer_sizes);
+  part_count_ = target_->GetPartCount();
   const auto parts = std::views::iota(0U, part_count_);
   missing_parts_ = {parts.begin(), parts.end()};
+  decoding_parts_.clear();
 }
 
-void SegmentFetcher::AcceptPart(uint32_t node, const RatingsPart& part) {
-  if (!std::ranges::equal(buffers_, part.buffer_sizes, {}, &Buffer::size)) {
-    if (node != owner_) return;
+bool SegmentFetcher::AcceptPart(uint32_t node, const RatingsPart& part) {
+  if (!target_ || target_->GetSizes() != part.buffer_sizes) {
+    if (node != owner_) return false;
     Restart(part.buffer_sizes);
   }
   (node == owner_ ? owner_requests_ : other_requests_).erase(part.index);
-  if (missing_parts_.erase(part.index) == 0) return;
-  std::vector<Buffer> targets = SliceBuffers(buffers_, part.index).slices;
-  if (buffers_.empty() || targets.size() != part.slices.size()) {
-    throw Error(ErrorCode::kCorruption, "part {} of a segment does not match its buffer sizes",
-                part.index);
-  }
-  for (size_t index = 0; index < targets.size(); ++index) {
-    UnpackWords(part.slices[index], targets[index].AsMutableSpan<std::byte>());
-  }
-  if (missing_parts_.empty()) spdlog::debug("finished copying a segment");
+  if (missing_parts_.erase(part.index) == 0) return false;
+  decoding_parts_.insert(part.index);
+  return true;
 }
 
 }  // namespace dsgd

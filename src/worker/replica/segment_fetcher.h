@@ -3,23 +3,14 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
 
-#include "base/buffer.h"
+#include "worker/replica/parted_buffers.h"
 
 namespace dsgd {
-
-// A byte range of the concatenated buffers.
-struct RatingsPart {
-  // The part is empty if `index` is beyond the last one.
-  static RatingsPart Slice(const std::vector<Buffer>& buffers, uint32_t index);
-
-  uint32_t index = 0;
-  std::vector<uint64_t> buffer_sizes;  // Of the whole encoding.
-  std::vector<Buffer> slices;          // Results of PackWords.
-};
 
 // The owner alone suffices, so the other member's replies may be late or never come.
 class SegmentFetcher {
@@ -37,15 +28,20 @@ class SegmentFetcher {
   // Returns the requests to send now.
   std::vector<Request> TakeRequests();
 
-  // The encoding changes when a replica releases buffers. The fetcher then restarts with the
-  // owner's, and ignores the other member's. Throws kCorruption.
-  void AcceptPart(uint32_t node, const RatingsPart& part);
+  // Returns whether the part is new. The caller then decodes it into GetTarget(), and calls
+  // FinishPart unless the target has changed meanwhile. The encoding changes when a replica
+  // releases buffers. The fetcher then restarts with the owner's, and ignores the other member's.
+  bool AcceptPart(uint32_t node, const RatingsPart& part);
+  void FinishPart(uint32_t index) { decoding_parts_.erase(index); }
 
   bool HasPart(uint32_t index) const {
-    return index < part_count_ && !missing_parts_.contains(index);
+    return index < part_count_ && !missing_parts_.contains(index) &&
+           !decoding_parts_.contains(index);
   }
-  bool IsComplete() const { return part_count_ > 0 && missing_parts_.empty(); }
-  const std::vector<Buffer>& GetBuffers() const { return buffers_; }
+  bool IsComplete() const {
+    return part_count_ > 0 && missing_parts_.empty() && decoding_parts_.empty();
+  }
+  const std::shared_ptr<PartedBuffers>& GetTarget() const { return target_; }
 
  private:
   void Restart(const std::vector<uint64_t>& buffer_sizes);
@@ -56,9 +52,10 @@ class SegmentFetcher {
   uint32_t owner_;
   std::optional<uint32_t> other_member_;
   bool is_owner_order_ascending_;
-  std::vector<Buffer> buffers_;
+  std::shared_ptr<PartedBuffers> target_;
   uint32_t part_count_ = 0;  // 0 until the first reply, which is for part 0.
   std::set<uint32_t> missing_parts_ = {0};
+  std::set<uint32_t> decoding_parts_;
   std::set<uint32_t> owner_requests_;  // Unanswered ones.
   std::set<uint32_t> other_requests_;
 };

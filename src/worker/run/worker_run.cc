@@ -176,6 +176,7 @@ void WorkerRun::CreateHost(uint32_t local_node,
       ReplicaHostContext{
           .replica = std::move(replica),
           .network = network_,
+          .copy_executor = context_.copy_executor,
           .cache = *restorer_,
           .run = id_,
           .has_lease = [this] { return context_.link.HasLease(); },

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "base/hash.h"
 
 namespace dsgd {
 namespace {
@@ -24,8 +25,15 @@ std::vector<Buffer> CreateBuffers(const std::vector<size_t>& sizes) {
 }
 
 bool HasFetched(const SegmentFetcher& fetcher, const std::vector<Buffer>& expected) {
-  return fetcher.IsComplete() &&
-         std::ranges::equal(fetcher.GetBuffers(), expected, {}, &Buffer::AsText, &Buffer::AsText);
+  return fetcher.IsComplete() && std::ranges::equal(fetcher.GetTarget()->GetBuffers(), expected, {},
+                                                    &Buffer::AsText, &Buffer::AsText);
+}
+
+void DeliverPart(SegmentFetcher& fetcher, uint32_t node, const RatingsPart& part) {
+  if (!fetcher.AcceptPart(node, part)) return;
+  EXPECT_FALSE(fetcher.HasPart(part.index));
+  fetcher.GetTarget()->DecodePart(part);
+  fetcher.FinishPart(part.index);
 }
 
 TEST(SegmentFetcherTest, ASlowOwnerSendsMostPartsOnce) {
@@ -44,9 +52,9 @@ TEST(SegmentFetcherTest, ASlowOwnerSendsMostPartsOnce) {
         return false;
       }
       owner_part_count += is_for_owner ? 1 : 0;
-      fetchers[node].AcceptPart(
-          request.node, RatingsPart::Slice(is_for_owner ? buffers : fetchers[1 - node].GetBuffers(),
-                                           request.part));
+      DeliverPart(fetchers[node], request.node,
+                  is_for_owner ? PartedBuffers(buffers).EncodePart(request.part)
+                               : fetchers[1 - node].GetTarget()->EncodePart(request.part));
       return true;
     });
     if (fetchers[0].IsComplete() && fetchers[1].IsComplete()) break;
@@ -58,20 +66,50 @@ TEST(SegmentFetcherTest, ASlowOwnerSendsMostPartsOnce) {
 TEST(SegmentFetcherTest, NeedsOnlyTheOwnerAndFollowsAChangeOfItsEncoding) {
   std::vector<Buffer> buffers = CreateBuffers({100, 3'000'000, 2'000'000});
   SegmentFetcher fetcher(0, kOwner, 1);
-  const RatingsPart outdated_part = RatingsPart::Slice(buffers, 9);
+  const RatingsPart outdated_part = PartedBuffers(buffers).EncodePart(9);
   for (int step = 0; step < 20; ++step) {
     if (step == 3) buffers = CreateBuffers({100, 3'000'000, 0});
     for (const auto [node, part] : fetcher.TakeRequests()) {
-      if (node == kOwner) fetcher.AcceptPart(kOwner, RatingsPart::Slice(buffers, part));
+      if (node == kOwner) DeliverPart(fetcher, kOwner, PartedBuffers(buffers).EncodePart(part));
     }
-    fetcher.AcceptPart(1, outdated_part);
+    DeliverPart(fetcher, 1, outdated_part);
   }
   EXPECT_TRUE(HasFetched(fetcher, buffers));
 }
 
 TEST(SegmentFetcherTest, RejectsAPartOfTheWrongSize) {
   SegmentFetcher fetcher(0, kOwner, std::nullopt);
-  EXPECT_THROW(fetcher.AcceptPart(kOwner, {0, {100}, CreateBuffers({101})}), Error);
+  EXPECT_THROW(DeliverPart(fetcher, kOwner, {0, {100}, CreateBuffers({101})}), Error);
+}
+
+TEST(SegmentFetcherTest, StopsRequestingWhileManyPartsAreUndecoded) {
+  PartedBuffers source(CreateBuffers({5'000'000}));
+  SegmentFetcher fetcher(0, kOwner, std::nullopt);
+  std::vector<uint32_t> accepted_parts;
+  for (int step = 0; step < 20; ++step) {
+    for (const auto [node, part] : fetcher.TakeRequests()) {
+      if (fetcher.AcceptPart(node, source.EncodePart(part))) accepted_parts.push_back(part);
+    }
+  }
+  EXPECT_LE(accepted_parts.size(), 9);
+  for (const uint32_t part : accepted_parts) fetcher.FinishPart(part);
+  EXPECT_EQ(fetcher.TakeRequests().size(), 3);
+}
+
+TEST(PartedBuffersTest, CompressesIdsAndRejectsADamagedSlice) {
+  std::string ids;
+  for (uint64_t index = 0; index < 5000; ++index) ids += fmt::format("{:016x}", MixBits(index));
+  const std::vector<Buffer> buffers = {CreateBuffers({100'000})[0], Buffer::CopyFrom(ids)};
+  RatingsPart part = PartedBuffers(buffers).EncodePart(0);
+  size_t byte_count = 0;
+  for (const Buffer& slice : part.slices) byte_count += slice.size();
+  EXPECT_LT(byte_count, 100'000 + ids.size() * 6 / 10);
+  PartedBuffers target(part.buffer_sizes);
+  target.DecodePart(part);
+  EXPECT_EQ(target.GetBuffers()[0].AsText(), buffers[0].AsText());
+  EXPECT_EQ(target.GetBuffers()[1].AsText(), ids);
+  part.slices.back() = part.slices.back().Slice(0, part.slices.back().size() - 1);
+  EXPECT_THROW(target.DecodePart(part), Error);
 }
 
 }  // namespace
