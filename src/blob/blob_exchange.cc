@@ -86,7 +86,7 @@ ReleaseHandle BlobExchange::StartDownload(const DownloadKey& key,
         locate_({key.digest});
       });
   if (is_new && key.destination == Destination::kMemory) {
-    store_.Read(key.digest, finish_local_read);
+    store_.Read(key.digest, finish_local_read, /*is_read_once=*/executor != nullptr);
   } else if (is_new) {
     store_.RenewCopy(key.digest, [finish_local_read](bool is_intact) {
       finish_local_read(is_intact ? std::optional(Buffer()) : std::nullopt);

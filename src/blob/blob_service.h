@@ -34,7 +34,8 @@ class BlobService {
 
   // Reads a verified copy from this node or any other, retrying until it succeeds or the returned
   // handle is released. It asks the coordinator where the copies are. With `executor`, which then
-  // verifies a peer's copy, it also succeeds while the disk executor's threads hang.
+  // verifies a peer's copy, it also succeeds while the disk executor's threads hang. That is how a
+  // job fetches. It reads each blob once, so a local copy then bypasses the page cache.
   [[nodiscard]] ReleaseHandle Fetch(const Digest& digest, std::function<void(Buffer)> on_fetched,
                                     Executor* executor = nullptr);
 

@@ -151,12 +151,13 @@ void BlobStore::Remove(const Digest& digest, uint64_t copy_id) {
   UpdateDirectory();
 }
 
-void BlobStore::Read(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read) {
+void BlobStore::Read(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read,
+                     bool is_read_once) {
   auto content = std::make_shared<std::optional<Buffer>>();
   ReadCopy(
       digest,
-      [&disk = disk_, digest, content] {
-        return content->emplace(ReadVerifiedFile(disk, digest)).size();
+      [&disk = disk_, digest, content, is_read_once] {
+        return content->emplace(ReadVerifiedFile(disk, digest, is_read_once)).size();
       },
       [content, on_read = std::move(on_read)](bool /*is_intact*/) {
         on_read(std::move(*content));
@@ -232,8 +233,9 @@ BlobFileReader BlobStore::OpenFile(Disk& disk, const Digest& digest) {
   return {disk, GetBlobName(digest), digest};
 }
 
-Buffer BlobStore::ReadVerifiedFile(Disk& disk, const Digest& digest) {
-  Buffer content = disk.ReadFile(GetBlobName(digest));
+Buffer BlobStore::ReadVerifiedFile(Disk& disk, const Digest& digest, bool is_read_once) {
+  const std::string name = GetBlobName(digest);
+  Buffer content = is_read_once ? disk.ReadFileOnce(name) : disk.ReadFile(name);
   RequireBlobDigest(Digest::Compute(content.AsText()), digest);
   return content;
 }

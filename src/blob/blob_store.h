@@ -90,7 +90,9 @@ class BlobStore {
   void Remove(const Digest& digest, uint64_t copy_id);
 
   // Calls `on_read`, from the loop, with the verified content of the durable copy, if there is one.
-  void Read(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read);
+  // `is_read_once` selects Disk::ReadFileOnce.
+  void Read(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read,
+            bool is_read_once = false);
 
   // As Read, for at most `max_size` bytes. Only a chunk that is the whole blob is verified.
   void ReadChunk(const Digest& digest, uint64_t offset, uint64_t max_size,
@@ -107,7 +109,7 @@ class BlobStore {
   uint64_t GetCapacity() const { return capacity_bytes_; }
 
   // Blocks, and may be called from any thread. Throws kCorruption or the disk's error.
-  static Buffer ReadVerifiedFile(Disk& disk, const Digest& digest);
+  static Buffer ReadVerifiedFile(Disk& disk, const Digest& digest, bool is_read_once);
   static BlobFileReader OpenFile(Disk& disk, const Digest& digest);
 
  private:

@@ -28,6 +28,7 @@ class CacheEvictingDisk final : public Disk {
   void RemoveFile(const std::string& name) override { primary_.RemoveFile(name); }
   void SyncDirectory() override { primary_.SyncDirectory(); }
   Buffer ReadFile(const std::string& name) override { return primary_.ReadFile(name); }
+  Buffer ReadFileOnce(const std::string& name) override { return primary_.ReadFileOnce(name); }
   Buffer ReadFileRange(const std::string& name, uint64_t offset, uint64_t size) override {
     return primary_.ReadFileRange(name, offset, size);
   }

@@ -50,27 +50,33 @@ void CreateDirectories(const std::filesystem::path& path) {
   CreateSyncedDirectories(path, std::filesystem::perms::owner_all);
 }
 
-// Writes the whole huge pages at the start of `content` without a copy in the page cache, whose new
-// pages cost far more than the write (journal/design/blob-storage.md). Returns the number of bytes
-// written, which is 0 after an error or on a file system without O_DIRECT.
-size_t WriteHugePages(const OpenFile& file, const Buffer& content) {
-  const size_t size = content.size() / kHugePageBytes * kHugePageBytes;
+// Reads or writes the whole huge pages at the start of `content` with transfer(size), without a
+// copy in the page cache, whose new pages cost far more than the transfer
+// (journal/design/blob-storage.md). Returns the number of bytes transferred, which is 0 after an
+// error or on a file system without O_DIRECT.
+size_t TransferHugePages(const OpenFile& file, const Buffer& content, const auto& transfer) {
+  const size_t size = RoundDownToHugePages(content.size());
   if (size == 0 || reinterpret_cast<uintptr_t>(content.data()) % kHugePageBytes != 0 ||
       fcntl(file.GetDescriptor(), F_SETFL, O_DIRECT) != 0) {
     return 0;
   }
-  const ssize_t count = write(file.GetDescriptor(), content.data(), size);
+  const ssize_t count = transfer(size);
   fcntl(file.GetDescriptor(), F_SETFL, 0);
   return std::max<ssize_t>(count, 0);
 }
 
+enum class PageCacheUse : uint8_t { kKeep, kDrop, kBypass };
+
 Buffer ReadOpenFileRange(const OpenFile& file, const std::string& path, uint64_t offset,
-                         uint64_t size, bool keeps_page_cache) {
+                         uint64_t size, PageCacheUse use) {
   struct stat status{};
   if (fstat(file.GetDescriptor(), &status) != 0) ThrowFileError("stat", path);
   const uint64_t remaining_size = std::max<uint64_t>(status.st_size, offset) - offset;
   Buffer content = Buffer::Allocate(std::min(size, remaining_size));
-  size_t position = 0;
+  const auto read_start = [&](size_t count) {
+    return pread(file.GetDescriptor(), content.mutable_data(), count, static_cast<off_t>(offset));
+  };
+  size_t position = use == PageCacheUse::kBypass ? TransferHugePages(file, content, read_start) : 0;
   while (position < content.size()) {
     const ssize_t count = pread(file.GetDescriptor(), content.mutable_data() + position,
                                 content.size() - position, static_cast<off_t>(offset + position));
@@ -78,7 +84,7 @@ Buffer ReadOpenFileRange(const OpenFile& file, const std::string& path, uint64_t
     if (count < 0 && errno != EINTR) ThrowFileError("read", path);
     position += std::max<ssize_t>(count, 0);
   }
-  if (!keeps_page_cache) file.DropPageCache();
+  if (use == PageCacheUse::kDrop) file.DropPageCache();
   return content.Slice(0, position);
 }
 
@@ -123,7 +129,11 @@ void PosixDisk::WriteFileRange(const std::string& name, uint64_t offset, const B
   const std::string path = GetPath(name);
   const OpenFile file(path, offset == 0 ? O_WRONLY | O_CREAT | O_TRUNC : O_WRONLY);
   if (!file.Seek(offset)) ThrowFileError("seek in", path);
-  for (size_t position = WriteHugePages(file, content); position < content.size();) {
+  const auto write_start = [&](size_t count) {
+    return write(file.GetDescriptor(), content.data(), count);
+  };
+  for (size_t position = TransferHugePages(file, content, write_start);
+       position < content.size();) {
     const ssize_t count =
         write(file.GetDescriptor(), content.data() + position, content.size() - position);
     if (count < 0 && errno != EINTR) ThrowFileError("write", path);
@@ -150,6 +160,11 @@ void PosixDisk::RemoveFile(const std::string& name) {
 
 void PosixDisk::SyncDirectory() { SyncPath(directory_); }
 
+Buffer PosixDisk::ReadFileOnce(const std::string& name) {
+  const std::string path = GetPath(name);
+  return ReadOpenFileRange(OpenFile(path, O_RDONLY), path, 0, UINT64_MAX, PageCacheUse::kBypass);
+}
+
 Buffer PosixDisk::ReadFileRange(const std::string& name, uint64_t offset, uint64_t size) {
   return OpenReader(name)(offset, size);
 }
@@ -157,7 +172,8 @@ Buffer PosixDisk::ReadFileRange(const std::string& name, uint64_t offset, uint64
 FileRangeReader PosixDisk::OpenReader(const std::string& name) {
   const auto file = std::make_shared<const OpenFile>(GetPath(name), O_RDONLY);
   return [this, file, path = GetPath(name)](uint64_t offset, uint64_t size) {
-    return ReadOpenFileRange(*file, path, offset, size, keeps_page_cache_);
+    return ReadOpenFileRange(*file, path, offset, size,
+                             keeps_page_cache_ ? PageCacheUse::kKeep : PageCacheUse::kDrop);
   };
 }
 

@@ -44,6 +44,8 @@ class Disk {
   virtual void SyncDirectory() = 0;
 
   virtual Buffer ReadFile(const std::string& name) = 0;
+  // As ReadFile, for a file that will not be read again soon. It may bypass the page cache.
+  virtual Buffer ReadFileOnce(const std::string& name) { return ReadFile(name); }
   // Returns fewer than `size` bytes if the file ends before. The default reads the whole file.
   virtual Buffer ReadFileRange(const std::string& name, uint64_t offset, uint64_t size);
   // The reader keeps the file open, so a later removal or replacement does not affect it. The
@@ -77,6 +79,7 @@ class PosixDisk : public Disk {
   void RemoveFile(const std::string& name) override;
   void SyncDirectory() override;
   Buffer ReadFile(const std::string& name) override { return ReadFileRange(name, 0, UINT64_MAX); }
+  Buffer ReadFileOnce(const std::string& name) override;
   Buffer ReadFileRange(const std::string& name, uint64_t offset, uint64_t size) override;
   FileRangeReader OpenReader(const std::string& name) override;
   void DropCachedContent(const std::string& name) override;

@@ -35,7 +35,7 @@ TEST_F(PosixDiskTest, RenameReplacesTheTarget) {
   EXPECT_THAT(disk.ListFiles(), testing::ElementsAre(testing::FieldsAre("b", 3)));
 }
 
-TEST_F(PosixDiskTest, WritesLargeBuffersOfAnyAlignmentAndSize) {
+TEST_F(PosixDiskTest, WritesAndReadsLargeBuffersOfAnyAlignmentAndSize) {
   Buffer storage = Buffer::Allocate(3 * kHugePageBytes);
   const auto words = storage.AsMutableSpan<uint32_t>();
   std::iota(words.begin(), words.end(), 0);
@@ -44,6 +44,8 @@ TEST_F(PosixDiskTest, WritesLargeBuffersOfAnyAlignmentAndSize) {
       const Buffer expected = storage.Slice(offset, size);
       disk.WriteFile("large", expected);
       EXPECT_TRUE(disk.ReadFile("large").AsText() == expected.AsText()) << offset << " " << size;
+      EXPECT_TRUE(disk.ReadFileOnce("large").AsText() == expected.AsText())
+          << offset << " " << size;
     }
   }
 }
