@@ -159,6 +159,7 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
   };
   callbacks.on_finished = [this, &slot](IngestResult result) {
     slot.heap_reservation.reset();
+    merge_reservation_.reset();
     context_.worker.segments.GetRecordingPolicy().RecordSuccess(
         context_.definition.job_id(), context_.definition.model(), context_.worker.loop.GetTime());
     if (result.segment) {
@@ -189,6 +190,10 @@ void IngestHost::LoadSnapshots(uint64_t max_bytes,
       scope_.Bind([this, on_loaded](std::vector<std::vector<Buffer>> snapshots) {
         snapshot_bytes_ = 0;
         for (const auto& buffers : snapshots) snapshot_bytes_ += shuffle::CountBytes(buffers);
+        // Merging needs at least this many further bytes, and reading leaves threads idle.
+        merge_reservation_ = ReservePages(
+            snapshot_bytes_, context_.worker.link.GetIdentity().memory_limit_bytes,
+            (context_.executor.GetThreadCount() + 1) / 2, context_.worker.copy_executor);
         on_loaded(std::move(snapshots));
       }));
 }

@@ -81,6 +81,7 @@ class IngestHost {
   std::set<Address> peers_;
   std::vector<PeerBatch> early_batches_;  // Of later generations.
   std::string dataset_id_;
+  ReleaseHandle merge_reservation_;
 };
 
 }  // namespace dsgd

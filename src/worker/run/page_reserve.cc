@@ -9,10 +9,23 @@
 
 namespace dsgd {
 
+ReleaseHandle ReservePages(uint64_t byte_count, uint64_t memory_limit_bytes, size_t task_count,
+                           Executor& executor) {
+  constexpr int64_t kStepBytes = 16 * kHugePageBytes;
+  const auto missing_bytes = std::make_shared<std::atomic<int64_t>>(byte_count);
+  for (size_t task = 0; task < std::min(task_count, byte_count / kStepBytes); ++task) {
+    executor.Submit([missing_bytes, memory_limit_bytes] {
+      while ((*missing_bytes -= kStepBytes) >= 0 && GetResidentBytes() < memory_limit_bytes / 2 &&
+             TryGrowHugePageCache(kStepBytes)) {
+      }
+    });
+  }
+  return MakeReleaseHandle([missing_bytes] { *missing_bytes = 0; });
+}
+
 ReleaseHandle ReserveReplicaPages(const SegmentData& segment, size_t row_bytes,
                                   uint32_t replica_count, uint64_t memory_limit_bytes,
                                   Executor& executor) {
-  constexpr int64_t kStepBytes = 16 * kHugePageBytes;
   replica_count = std::min(replica_count, segment.grid.segment_count);
   size_t table_bytes = 0;
   for (const StripeData& stripe : segment.stripes) {
@@ -26,18 +39,10 @@ ReleaseHandle ReserveReplicaPages(const SegmentData& segment, size_t row_bytes,
   if (cached_bytes > byte_count)
     executor.Submit([size = cached_bytes - byte_count] { ShrinkHugePageCache(size); });
   if (cached_bytes >= byte_count) return {};
-  // The tasks that decode the copies touch the pages that those lack.
-  const auto missing_bytes =
-      std::make_shared<std::atomic<int64_t>>(std::min(table_bytes, byte_count - cached_bytes));
-  // Half of the threads leave the processors that the network needs.
-  for (size_t task = 0; 2 * task < executor.GetThreadCount(); ++task) {
-    executor.Submit([missing_bytes, memory_limit_bytes] {
-      while ((*missing_bytes -= kStepBytes) >= 0 && GetResidentBytes() < memory_limit_bytes / 2 &&
-             TryGrowHugePageCache(kStepBytes)) {
-      }
-    });
-  }
-  return MakeReleaseHandle([missing_bytes] { *missing_bytes = 0; });
+  // The tasks that decode the copies touch the pages that those lack. Half of the threads leave the
+  // processors that the network needs.
+  return ReservePages(std::min(table_bytes, byte_count - cached_bytes), memory_limit_bytes,
+                      (executor.GetThreadCount() + 1) / 2, executor);
 }
 
 }  // namespace dsgd

@@ -1,5 +1,5 @@
-// Touches the memory of a job's replicas while the threads wait for the copies to the standbys, so
-// that the first pass does not wait for new pages (journal/design/segment-copies.md).
+// Touches a job's memory while its threads wait for the network, so that the next phase does not
+// wait for new pages (journal/design/segment-copies.md).
 #pragma once
 
 #include <cstdint>
@@ -10,9 +10,13 @@
 
 namespace dsgd {
 
-// Resizes the huge page cache in tasks, to the rows of `replica_count` segments like `segment` and
-// the data of all but one. Growth stops when the result is released, or at half of
-// `memory_limit_bytes`.
+// Grows the huge page cache by `byte_count`, in up to `task_count` tasks. Growth stops when the
+// result is released, or at half of `memory_limit_bytes`.
+[[nodiscard]] ReleaseHandle ReservePages(uint64_t byte_count, uint64_t memory_limit_bytes,
+                                         size_t task_count, Executor& executor);
+
+// Resizes the cache likewise, to the rows of `replica_count` segments like `segment` and the data
+// of all but one.
 [[nodiscard]] ReleaseHandle ReserveReplicaPages(const SegmentData& segment, size_t row_bytes,
                                                 uint32_t replica_count, uint64_t memory_limit_bytes,
                                                 Executor& executor);
