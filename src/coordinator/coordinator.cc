@@ -47,8 +47,9 @@ class Coordinator::State {
         nodes(context, network.GetLocalAddress(), snapshot, meta_names, initial_worker_count),
         resignations(context, network.GetLocalAddress(), snapshot),
         versions(loop, store, blobs, snapshot),
-        transfers(loop, store, membership, blobs, versions, snapshot),
-        jobs(context, versions, transfers, snapshot,
+        scheduler(loop, membership),
+        transfers(loop, store, membership, blobs, versions, scheduler, snapshot),
+        jobs(context, scheduler, versions, transfers, snapshot,
              [this] {
                WakeWaiters();
                datasets.NotifyAllWorkers();
@@ -214,6 +215,7 @@ class Coordinator::State {
   NodeRegistry nodes;
   ResignationPolicy resignations;
   VersionCatalog versions;
+  Scheduler scheduler;
   TransferQueue transfers;
   JobQueue jobs;
   DatasetRetention datasets;
@@ -227,10 +229,11 @@ class Coordinator::State {
     Reply reply;
   };
 
-  std::optional<std::set<std::string>> ListDatasetIds() const {
+  std::optional<DatasetIds> ListDatasetIds() const {
     if (!versions.AreManifestsRead()) return std::nullopt;
-    std::set<std::string> ids = versions.ListDatasetIds();
-    if (jobs.GetRun() != nullptr) ids.insert(jobs.GetRun()->GetDatasetId());
+    DatasetIds ids{versions.ListDatasetIds(), jobs.ListSuspendedDatasetIds()};
+    if (jobs.GetRun() != nullptr) ids.retained.insert(jobs.GetRun()->GetDatasetId());
+    ids.retained.insert(ids.suspended.begin(), ids.suspended.end());
     return ids;
   }
 

@@ -19,8 +19,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(VersionComparison, version, us
                                                   version_value, standard_error)
 
 std::string_view GetJobStateName(JobState state) {
-  static constexpr std::array kNames = {"queued",     "ingesting", "training",
-                                        "committing", "committed", "failed"};
+  static constexpr std::array kNames = {"queued",    "ingesting", "training", "committing",
+                                        "committed", "failed",    "suspended"};
   return kNames.at(static_cast<size_t>(state));
 }
 
@@ -28,6 +28,7 @@ void JobStatus::SetFailed(std::string reason) {
   state = JobState::kFailed;
   error = std::move(reason);
   waiting_reason.clear();
+  if (submission) submission->queue_position.reset();
 }
 
 void JobStatus::SetCommitted(const ModelMetadata& metadata) {
@@ -35,6 +36,7 @@ void JobStatus::SetCommitted(const ModelMetadata& metadata) {
   digest = metadata.digest;
   progress = metadata.metrics;
   waiting_reason.clear();
+  if (submission) submission->queue_position.reset();
 }
 
 uint64_t JobStatus::ComputeRevision() const {
@@ -44,6 +46,7 @@ uint64_t JobStatus::ComputeRevision() const {
                   progress.epochs_planned, waiting_reason);
   if (attempt)
     text += fmt::format(",{},{},{}", attempt->number, attempt->generation, attempt->replica_count);
+  if (submission) text += fmt::format(",{}", submission->queue_position.value_or(0));
   return (HashBytes(text.data(), text.size()) >> 12) + 1;
 }
 
@@ -85,6 +88,7 @@ void to_json(Json& json, const JobStatus& status) {
                  {"checkpoint_epoch", attempt->checkpoint_epoch},
                  {"skipped_ingest", attempt->has_skipped_ingest},
                  {"stored_segment_copies", attempt->stored_copy_count},
+                 {"suspension_count", attempt->suspension_count},
                  {"workers", attempt->workers}});
     if (status.state == JobState::kTraining) {
       json["retained_train_seconds"] = attempt->retained_train_seconds;
@@ -93,6 +97,8 @@ void to_json(Json& json, const JobStatus& status) {
   if (const auto& submission = status.submission) {
     json.emplace("workers", Json::array());
     json["request_id"] = submission->request_id;
+    json["priority"] = submission->priority;
+    if (submission->queue_position) json["queue_position"] = *submission->queue_position;
     json["submitted_at"] = FormatTimestamp(submission->submitted_at_ms);
     if (submission->warm_start) json["warm_start"] = *submission->warm_start;
     json["revision"] = status.ComputeRevision();

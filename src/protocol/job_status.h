@@ -14,7 +14,15 @@
 
 namespace dsgd {
 
-enum class JobState : uint8_t { kQueued, kIngesting, kTraining, kCommitting, kCommitted, kFailed };
+enum class JobState : uint8_t {
+  kQueued,
+  kIngesting,
+  kTraining,
+  kCommitting,
+  kCommitted,
+  kFailed,
+  kSuspended
+};
 
 std::string_view GetJobStateName(JobState state);
 
@@ -44,6 +52,9 @@ struct JobSubmission {
   std::string request_id;
   int64_t submitted_at_ms = 0;
   std::optional<WarmStartSource> warm_start;
+  int32_t priority = 0;
+  // 0 for the job that has the workers, 1 for the next one, and so on. Empty once it has ended.
+  std::optional<uint32_t> queue_position;
 };
 
 // The current attempt of a cluster job that has left the queue.
@@ -55,6 +66,7 @@ struct AttemptStatus {
   bool has_skipped_ingest = false;    // It loaded its segments from the workers' disks.
   size_t stored_copy_count = 0;       // The fewest replicas of any segment that have it on disk.
   double retained_train_seconds = 0;  // Training time without what restarts have lost.
+  uint32_t suspension_count = 0;
   std::vector<WorkerProgress> workers;
 };
 

@@ -104,7 +104,9 @@ class Worker::State {
   void RetainDatasets(const Packet& packet) {
     if (packet.attachments.empty()) throw Error(ErrorCode::kCorruption, "missing dataset list");
     const auto datasets = ParseProto<proto::job::RetainedDatasets>(packet.attachments[0].AsText());
-    context_.segments.RetainDatasets({datasets.ids().begin(), datasets.ids().end()});
+    context_.segments.RetainDatasets(
+        {datasets.ids().begin(), datasets.ids().end()},
+        {datasets.suspended_ids().begin(), datasets.suspended_ids().end()});
   }
 
   void ReceiveCommand(const Packet& packet) {

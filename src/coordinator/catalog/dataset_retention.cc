@@ -36,7 +36,8 @@ void DatasetRetention::SendAfterConfirmation() {
   store_.Commit({}, scope_.Bind([this, workers = std::exchange(pending_workers_, {})] {
     if (const auto ids = list_dataset_ids_()) {
       proto::job::RetainedDatasets datasets;
-      for (const std::string& id : *ids) datasets.add_ids(id);
+      for (const std::string& id : ids->retained) datasets.add_ids(id);
+      for (const std::string& id : ids->suspended) datasets.add_suspended_ids(id);
       const Packet packet{.attachments = {Buffer::CopyFrom(datasets.SerializeAsString())}};
       for (const std::string& worker : workers) membership_.Send(worker, Topic::kSegments, packet);
     }

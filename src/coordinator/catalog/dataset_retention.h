@@ -1,4 +1,4 @@
-// Makes the workers delete the stored segments that neither a version nor the running job was
+// Makes the workers delete the stored segments that neither a version nor an unfinished job was
 // trained from. The list is sent whole with each new session, so a worker that was down misses
 // nothing.
 #pragma once
@@ -14,15 +14,20 @@
 
 namespace dsgd {
 
+struct DatasetIds {
+  std::set<std::string> retained;
+  std::set<std::string> suspended;  // Those of them from which a suspended job resumes.
+};
+
 class DatasetRetention {
  public:
   // Returns nothing until all versions are known. Then call NotifyAllWorkers.
-  using DatasetLister = std::function<std::optional<std::set<std::string>>()>;
+  using DatasetLister = std::function<std::optional<DatasetIds>()>;
 
   DatasetRetention(MetaStore& store, MembershipView& membership, DatasetLister list_dataset_ids);
   ~DatasetRetention();
 
-  // Call it after versions were deleted, or a job has ended.
+  // Call it after versions were deleted, or a job has ended or is suspended.
   void NotifyAllWorkers();
 
  private:

@@ -4,16 +4,17 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include "coordinator/catalog/catalog_identity.h"
-#include "coordinator/catalog/recent_metrics.h"
 #include "coordinator/catalog/unique_id.h"
 #include "coordinator/membership/waiting_reason.h"
 #include "coordinator/records/job_view.h"
 #include "coordinator/records/request_fields.h"
 #include "coordinator/records/stored_record.h"
 #include "coordinator/run/run_state.h"
+#include "coordinator/run/run_status.h"
 
 namespace dsgd {
 namespace {
@@ -21,26 +22,12 @@ namespace {
 constexpr Duration kJobTickInterval = std::chrono::milliseconds(200);
 // The time for the holders of a baseline's trained pairs to restart.
 constexpr Duration kTrainedPairTimeout = std::chrono::minutes(1);
-constexpr const char* kLacksTrainedPairsField = "lacks_trained_pairs";  // Of Job::baseline.
 constexpr size_t kMaxErrorBytes = 4096;
-constexpr const char* kQueuePrefix = "catalog/queue/";
 constexpr const char* kSequenceKey = "catalog/job_sequence";
-
-std::string GetQueueKey(uint64_t sequence) {
-  return fmt::format("{}{:020}", kQueuePrefix, sequence);
-}
 
 std::string AppendWaitingReason(const std::string& error, const JobStatus& status) {
   const std::string& reason = status.waiting_reason;
   return reason.empty() ? error : fmt::format("{}; {}", error, reason);
-}
-
-// Whether one job commits a version of a model that the other reads or commits.
-bool DependOnOrder(const JobRequest& left, const JobRequest& right) {
-  const auto uses_model = [](const JobRequest& request, const std::string& model) {
-    return request.model == model || (request.warm_start && request.warm_start->model == model);
-  };
-  return uses_model(left, right.model) || uses_model(right, left.model);
 }
 
 Json DescribePromotion(const ModelVersion& version) {
@@ -49,52 +36,42 @@ Json DescribePromotion(const ModelVersion& version) {
 
 }  // namespace
 
-JobQueue::JobQueue(const CoordinatorContext& context, VersionCatalog& versions,
-                   TransferQueue& transfers, const KeyValueMap& snapshot,
-                   std::function<void()> on_job_finished)
+JobQueue::JobQueue(const CoordinatorContext& context, Scheduler& scheduler,
+                   VersionCatalog& versions, TransferQueue& transfers, const KeyValueMap& snapshot,
+                   std::function<void()> on_job_stopped)
     : context_(context),
+      scheduler_(scheduler),
       versions_(versions),
       transfers_(transfers),
       history_(context.store, snapshot),
-      on_job_finished_(std::move(on_job_finished)) {
+      on_job_stopped_(std::move(on_job_stopped)) {
   transfers_.SetJobFilter(
       [this](const std::string& id) { return history_.GetJobs().contains(id); });
-  transfers_.SetJobMemoryQuery([this] {
-    if (!run_) return JobMemoryUse{.is_allocating = !queue_.empty() && queue_.front().is_started};
-    return JobMemoryUse{run_->HoldsMemory(), run_->IsAllocating(), run_->GetTransferBytes()};
-  });
-  transfers_.SetMemoryReleaseHandler([this] {
-    if (run_) run_->HandleTransferEnd();
-  });
   LoadRecords(snapshot, kSequenceKey,
               [this](const Json& record) { last_sequence_ = record.at("sequence"); });
   const uint64_t rollback_time_ms = CatalogIdentity::Read(snapshot).rollback_time_ms;
   last_sequence_ = std::max(last_sequence_, rollback_time_ms);
-  LoadRecords(snapshot, kQueuePrefix,
-              [this](const Json& record) { queue_.push_back(DecodeJob(record)); });
-  for (const Job& job : std::deque(queue_)) {
-    const std::string error = job.sequence <= rollback_time_ms ? kLostOutcomeError : job.load_error;
+  const auto find_run_state = [&](const Job& job) {
+    const auto entry = snapshot.find(GetRunKey(job.id));
+    return entry == snapshot.end() ? "" : entry->second;
+  };
+  for (QueuedJob& record : QueuedJob::ReadAll(snapshot)) {
+    Job& job = AddJob(std::move(record));
+    if (job.is_started && !job.is_suspended) {
+      running_job_ = &job;
+      scheduler_.GrantWorkers(job.id);
+    }
+    std::string error = job.sequence <= rollback_time_ms ? kLostOutcomeError : job.load_error;
+    try {
+      if (error.empty() && job.is_suspended)
+        KeepSuspendedState(job, DecodeRunState(find_run_state(job)));
+    } catch (const Error& decoding_error) {
+      error = decoding_error.what();
+    }
     if (!error.empty()) FailJob(job, error.substr(0, kMaxErrorBytes));
   }
-  std::ranges::stable_partition(queue_, &Job::is_started);
-  if (!queue_.empty() && queue_.front().is_started) {
-    const auto stored_state = snapshot.find(GetRunKey(queue_.front().id));
-    PinVersions(queue_.front());
-    CreateRun(stored_state == snapshot.end() ? "" : stored_state->second);
-  }
+  if (running_job_ != nullptr) CreateRun(find_run_state(*running_job_));
   context_.loop.Post(scope_.Bind([this] { RunTick(); }));
-}
-
-std::set<VersionId> JobQueue::ListVersionsInUse(const KeyValueMap& snapshot) {
-  std::set<VersionId> versions;
-  LoadRecords(snapshot, kQueuePrefix, [&](const Json& record) {
-    const Job job = DecodeJob(record);
-    if (!job.is_started) return;
-    if (const auto& source = job.request.warm_start)
-      versions.emplace(source->model, source->version.value());
-    if (job.compared_version) versions.emplace(job.request.model, *job.compared_version);
-  });
-  return versions;
 }
 
 std::string JobQueue::Submit(const JobRequest& request, const std::optional<Error>& refusal) {
@@ -107,7 +84,7 @@ std::string JobQueue::Submit(const JobRequest& request, const std::optional<Erro
   if (request.checkpoint_interval_seconds == JobRequest().checkpoint_interval_seconds) {
     canonical_request.checkpoint_interval_seconds = 60;
   }
-  const Job job{.id = CreateUniqueId("job", sequence, context_.membership, context_.loop),
+  QueuedJob job{.id = CreateUniqueId("job", sequence, context_.membership, context_.loop),
                 .sequence = sequence,
                 .request = request,
                 .request_digest = Digest::Compute(EncodeRecord(canonical_request.ToJson())).ToHex(),
@@ -121,12 +98,15 @@ std::string JobQueue::Submit(const JobRequest& request, const std::optional<Erro
     throw Error(ErrorCode::kConflict, "the queue is full: it holds {} jobs", queue_.size());
   }
   last_sequence_ = sequence;
-  queue_.push_back(job);
-  context_.store.Commit({EncodeJob(job), {kSequenceKey, EncodeRecord({{"sequence", sequence}})}},
+  const auto& source = request.warm_start;
+  job.has_reserved_warm_start =
+      source && source->version && versions_.HasVersion(source->model, *source->version);
+  AddJob(job);
+  context_.store.Commit({job.Encode(), {kSequenceKey, EncodeRecord({{"sequence", sequence}})}},
                         [job_id = job.id, model = request.model] {
                           spdlog::info("accepted {} for model {}", job_id, model);
                         });
-  StartNextJob();
+  ScheduleJobs();
   return job.id;
 }
 
@@ -167,7 +147,7 @@ Json JobQueue::PromoteCandidate(const std::string& model, const std::string& job
 }
 
 void JobQueue::CheckVersionsUnused(const VersionRange& range) const {
-  for (const Job& job : queue_) {
+  for (const Job& job : std::views::values(queue_)) {
     const auto check_version = [&](const std::string& model, uint64_t number, const char* use) {
       if (!range.Contains(model, number)) return;
       throw Error(ErrorCode::kConflict,
@@ -211,52 +191,52 @@ Json JobQueue::ListJobs() const {
   for (const auto& [job_id, job] : history_.GetJobs()) {
     statuses[job.sequence] = DescribeJob(job_id);
   }
-  for (const Job& job : queue_) statuses[job.sequence] = SummarizeStatus(GetStatus(job));
+  for (const Job& job : std::views::values(queue_))
+    statuses[job.sequence] = SummarizeStatus(GetStatus(job));
   Json list = Json::array();
   for (auto& [sequence, status] : statuses) list.push_back(std::move(status));
   return list;
 }
 
-MetaWrite JobQueue::EncodeJob(const Job& job) {
-  return {GetQueueKey(job.sequence),
-          EncodeRecord({{"job_id", job.id},
-                        {"sequence", job.sequence},
-                        {"request", job.request.ToJson()},
-                        {"request_digest", job.request_digest},
-                        {"submitted_at_ms", job.submitted_at_ms},
-                        {"is_started", job.is_started},
-                        {"overwrite", job.request.overwrites},
-                        {"compared_version", job.compared_version},
-                        {"baseline", job.baseline},
-                        {"has_selected_warm_start", job.has_selected_warm_start}})};
+std::set<std::string> JobQueue::ListSuspendedDatasetIds() const {
+  std::set<std::string> ids;
+  for (const Job& job : std::views::values(queue_)) {
+    if (job.suspended_state) ids.insert(job.suspended_state->dataset().id());
+  }
+  return ids;
 }
 
-JobQueue::Job JobQueue::DecodeJob(const Json& record) {
-  const Json& request = record.at("request");
-  Job job{record.at("job_id"),
-          record.at("sequence"),
-          {.model = request.at("model"), .request_id = request.value("request_id", "")},
-          record.at("request_digest"),
-          record.at("submitted_at_ms"),
-          record.at("is_started"),
-          ReadNullable<uint64_t>(record, "compared_version"),
-          record.value("baseline", Json()),
-          record.value("has_selected_warm_start", false)};
-  try {
-    job.request = JobRequest::Parse(request);
-    job.request.overwrites = record.value("overwrite", true);  // Release 0.5.0 always did.
-  } catch (const Error& error) {
-    job.load_error = fmt::format("this release refuses the job's request: {}", error.what());
-  }
+JobQueue::Job& JobQueue::AddJob(QueuedJob record) {
+  Job& job = queue_[record.sequence];
+  job = {std::move(record)};
+  job.version_pins = sources_.PinVersions(job);
+  const JobRequest& request = job.request;
+  const bool follows_source = request.warm_start && !job.has_reserved_warm_start;
+  scheduler_.AddJob({.id = job.id,
+                     .priority = request.priority,
+                     .model = request.model,
+                     .source_model = follows_source ? request.warm_start->model : ""});
   return job;
 }
 
-const JobQueue::Job* JobQueue::FindUnfinished(const std::string& job_id) const {
-  const auto job = std::ranges::find(queue_, job_id, &Job::id);
-  return job == queue_.end() ? nullptr : &*job;
+void JobQueue::KeepSuspendedState(Job& job, RunState state) const {
+  std::vector<Digest> blobs;
+  for (const auto* checkpoint : {&state.checkpoint(), &state.fallback_checkpoint()}) {
+    if (checkpoint->pass_digest().empty()) continue;
+    std::ranges::copy(ListCheckpointBlobs(*checkpoint, /*includes_pass=*/true),
+                      std::back_inserter(blobs));
+  }
+  job.checkpoint_reference = context_.blobs.AddCheckpointReference(std::move(blobs));
+  job.suspended_state = std::move(state);
 }
 
-std::optional<std::string> JobQueue::FindRepeatedRequest(const Job& job) const {
+const JobQueue::Job* JobQueue::FindUnfinished(const std::string& job_id) const {
+  const auto jobs = std::views::values(queue_);
+  const auto job = std::ranges::find(jobs, job_id, &Job::id);
+  return job == jobs.end() ? nullptr : &*job;
+}
+
+std::optional<std::string> JobQueue::FindRepeatedRequest(const QueuedJob& job) const {
   const std::string& request_id = job.request.request_id;
   if (request_id.empty()) return std::nullopt;
   const auto check_digest = [&](const std::string& job_id, const std::string& request_digest) {
@@ -264,7 +244,7 @@ std::optional<std::string> JobQueue::FindRepeatedRequest(const Job& job) const {
     throw Error(ErrorCode::kConflict, "request_id {:?} was used by {} for a different request",
                 request_id, job_id);
   };
-  for (const Job& other : queue_) {
+  for (const Job& other : std::views::values(queue_)) {
     if (other.request.request_id == request_id) return check_digest(other.id, other.request_digest);
   }
   for (const auto& [job_id, other] : history_.GetJobs()) {
@@ -274,18 +254,26 @@ std::optional<std::string> JobQueue::FindRepeatedRequest(const Job& job) const {
 }
 
 JobStatus JobQueue::GetStatus(const Job& job) const {
-  JobStatus status = job.is_started && run_ ? run_->GetStatus() : JobStatus();
+  JobStatus status;
+  if (&job == running_job_ && run_) {
+    status = run_->GetStatus();
+  } else if (job.suspended_state) {
+    status = DescribeStoredRun(*job.suspended_state, context_.loop.GetUnixMilliseconds());
+  }
   status.job_id = job.id;
   status.submission = {.model = job.request.model,
                        .request_id = job.request.request_id,
                        .submitted_at_ms = job.submitted_at_ms,
-                       .warm_start = job.request.warm_start};
-  if (status.waiting_reason.empty()) {
-    status.waiting_reason =
-        FindWaitingReason(context_.membership, status.state == JobState::kCommitting);
-  }
-  if (status.waiting_reason.empty() && !queue_.front().is_started && transfers_.IsPublishingTopK())
-    status.waiting_reason = kTopKWaitingReason;
+                       .warm_start = job.request.warm_start,
+                       .priority = job.request.priority,
+                       .queue_position = scheduler_.GetPosition(job.id)};
+  std::string& reason = status.waiting_reason;
+  if (reason.empty())
+    reason = FindWaitingReason(context_.membership, status.state == JobState::kCommitting);
+  if (reason.empty()) reason = scheduler_.DescribeDelay(job.id);
+  if (reason.empty() && running_job_ == nullptr &&
+      scheduler_.GetTransferMemoryUse().is_publishing_top_k)
+    reason = kTopKWaitingReason;
   const std::chrono::milliseconds elapsed(context_.loop.GetUnixMilliseconds() -
                                           job.submitted_at_ms);
   status.seconds.total = std::max(ToSeconds(elapsed), 0.0);
@@ -330,45 +318,33 @@ Error JobQueue::DescribeMissingCandidate(const std::string& model,
   return {ErrorCode::kConflict, "cannot promote {} in model {}: {}", job_id, model, reason};
 }
 
-Json JobQueue::DescribeBaseline(const Job& job) const {
-  if (versions_.FindNewest(job.request.model) == nullptr ||
-      (job.request.quality_gate.max_regression && !job.compared_version)) {
-    return Json::object();
-  }
-  const ModelVersion& version = versions_.GetVersion(job.request.model, job.compared_version);
-  return {{"version", version.number}, {"metadata", version.metadata_text}};
+void JobQueue::ScheduleJobs() {
+  if (!run_) return StartNextJob();
+  const JobWait wait = run_->GetWait();
+  // The timeout of the trained pairs ends their wait as soon as a yield would.
+  const bool has_outage = wait.cause == JobWait::kAbsentWorkers ||
+                          (wait.cause == JobWait::kMissingShard && !trained_pairs_missing_since_);
+  scheduler_.RecordOutage(has_outage ? wait.reason : "", run_->IsTraining());
+  run_->SetSuspensionRequested(scheduler_.ShouldSuspendJob());
 }
 
+// A job that waits selects its warm start and baseline afterwards, so that it follows a rollback.
 void JobQueue::StartNextJob() {
-  // A job that waits selects its warm start and baseline afterwards, so that it follows a rollback.
-  if (queue_.empty() || queue_.front().is_started || transfers_.IsPublishingTopK()) return;
-  Job& job = queue_.front();
-  auto& warm_start = job.request.warm_start;
-  // A model's first job starts cold, so that the same request serves every night.
-  if (warm_start && warm_start->model == job.request.model && !warm_start->version &&
-      versions_.FindNewest(job.request.model) == nullptr) {
-    warm_start.reset();
+  const std::optional<std::string> job_id = scheduler_.SelectNextJob();
+  if (!job_id) return;
+  Job& job = queue_.at(FindUnfinished(*job_id)->sequence);
+  try {
+    if (!job.is_started && !sources_.SelectVersions(job)) return;
+  } catch (const Error& error) {
+    return FailJob(job, error.what());
   }
-  if (warm_start) {
-    if (!versions_.RequestManifest(warm_start->model, warm_start->version.value_or(0))) return;
-    job.has_selected_warm_start |= !warm_start->version;
-    try {
-      warm_start->version = versions_.GetVersion(warm_start->model, warm_start->version).number;
-    } catch (const Error& error) {
-      return FailJob(job, fmt::format("cannot warm start: {}", error.what()));
-    }
-  }
-  const auto recent_metrics = ListRecentMetrics(versions_, job.request);
-  if (!recent_metrics) return;
-  const ModelVersion* newest = versions_.FindNewest(job.request.model);
-  if (newest != nullptr && job.request.quality_gate.max_regression)
-    job.compared_version = newest->number;
-  job.baseline = DescribeBaseline(job);
-  if (job.compared_version) job.baseline["recent_metrics"] = recent_metrics->overall;
-  if (!recent_metrics->groups.empty()) job.baseline["group_baselines"] = recent_metrics->groups;
-  job.is_started = true;
-  PinVersions(job);
-  context_.store.Commit({EncodeJob(job)}, run_scope_.Bind([this] { CreateRun(""); }));
+  job.is_suspended = false;
+  job.version_pins = sources_.PinVersions(job);
+  running_job_ = &job;
+  scheduler_.GrantWorkers(job.id);
+  const std::string stored_state = job.suspended_state ? EncodeRunState(*job.suspended_state) : "";
+  context_.store.Commit({job.Encode()},
+                        run_scope_.Bind([this, stored_state] { CreateRun(stored_state); }));
 }
 
 // No publication has the trained pairs, so they cannot be restored. The gate then skips its
@@ -376,157 +352,94 @@ void JobQueue::StartNextJob() {
 // them.
 void JobQueue::SkipLostTrainedPairs() {
   const auto since = std::exchange(trained_pairs_missing_since_, std::nullopt);
-  if (!run_ || !run_->AwaitsShard() || !queue_.front().compared_version) return;
-  Job& job = queue_.front();
-  if (!context_.blobs.AreReadable(
-          GetPinnedVersion(job.request.model, job.compared_version).shards) ||
-      context_.blobs.AreReadable(ListTrainedPairBlobs(job))) {
-    return;
-  }
+  if (!run_ || run_->GetWait().cause != JobWait::kMissingShard) return;
+  Job& job = *running_job_;
+  if (!sources_.LacksOnlyTrainedPairs(job)) return;
   const TimePoint now = context_.loop.GetTime();
   trained_pairs_missing_since_ = since.value_or(now);
   if (now - since.value_or(now) < kTrainedPairTimeout) return;
   spdlog::warn("{} continues without the trained pairs of version {}, which have no copy", job.id,
-               *job.compared_version);
-  job.baseline[kLacksTrainedPairsField] = true;
-  context_.store.Commit({EncodeJob(job)}, [] {});
-}
-
-// The running job returns to the queue. Only a later job passes it, so two cannot alternate.
-void JobQueue::YieldToIndependentJob() {
-  if (!run_ || !run_->CanYield() || trained_pairs_missing_since_) return;
-  const auto next = std::ranges::find_if(queue_, [this](const Job& job) {
-    return job.sequence > queue_.front().sequence &&
-           std::ranges::none_of(queue_, [&](const Job& other) {
-             return other.sequence < job.sequence && DependOnOrder(job.request, other.request);
-           });
-  });
-  if (next == queue_.end()) return;
-  Job& job = queue_.front();
-  spdlog::info("{} yields to {}, since a version that it reads has no copy", job.id, next->id);
-  run_scope_.CancelAll();
-  run_.reset();
-  version_pins_.clear();
-  job.is_started = false;
-  job.compared_version.reset();
-  if (job.has_selected_warm_start) job.request.warm_start.value().version.reset();
-  context_.store.Commit({EncodeJob(job), {GetRunKey(job.id)}},
-                        scope_.Bind([this] { ReleaseWorkers(context_); }));
-  std::ranges::sort(queue_, {}, [first_sequence = next->sequence](const Job& other) {
-    return std::pair(other.sequence != first_sequence, other.sequence);
-  });
-}
-
-void JobQueue::PinVersions(const Job& job) {
-  if (const auto& source = job.request.warm_start)
-    version_pins_.push_back(versions_.PinVersion(source->model, source->version.value()));
-  if (job.compared_version)
-    version_pins_.push_back(versions_.PinVersion(job.request.model, *job.compared_version));
-}
-
-// Throws kNotFound if the version was deleted before it was pinned.
-const ModelVersion& JobQueue::GetPinnedVersion(const std::string& model,
-                                               std::optional<uint64_t> number) const {
-  const ModelVersion* version = versions_.FindPinnedVersion(model, number.value());
-  return version != nullptr ? *version : versions_.GetVersion(model, number);
-}
-
-// Returns those of the version that the job is compared with.
-std::vector<Digest> JobQueue::ListTrainedPairBlobs(const Job& job) const {
-  if (job.baseline.contains(kLacksTrainedPairsField)) return {};
-  return GetPinnedVersion(job.request.model, job.compared_version).known_items.trained_pair_blobs;
-}
-
-std::set<VersionId> JobQueue::ListSourceVersions(const Job& job) {
-  std::set<VersionId> versions;
-  if (const auto& source = job.request.warm_start)
-    versions.emplace(source->model, source->version.value_or(0));
-  if (job.compared_version) versions.emplace(job.request.model, *job.compared_version);
-  return versions;
+               job.compared_version.value());
+  JobSources::SkipTrainedPairs(job);
+  context_.store.Commit({job.Encode()}, [] {});
 }
 
 void JobQueue::CreateRun(const std::string& stored_state) {
   finished_run_.reset();
-  const Job& job = queue_.front();
-  JobRunSpec spec{.job_id = job.id,
-                  .model = job.request.model,
-                  .options = job.request.options,
-                  .input = job.request.input,
-                  .replica_count = job.request.replica_count,
-                  .audit_fraction = job.request.audit_fraction,
-                  .checkpoint_interval_seconds = job.request.checkpoint_interval_seconds,
-                  .reuses_segments = job.request.reuses_segments,
-                  .gate = {job.request.quality_gate, job.request.options},
-                  .keeps_known_items = job.request.publish_top_k > 0};
-  if (const auto wait = std::exchange(failed_wait_, std::nullopt);
-      wait && wait->versions == ListSourceVersions(job)) {
-    spec.shard_missing_since = wait->start_time;
-  }
+  Job& job = *running_job_;
+  const std::optional<ShardWait> failed_wait = std::exchange(failed_wait_, std::nullopt);
   try {
-    if (const auto& warm_start = job.request.warm_start) {
-      const ModelVersion& source = GetPinnedVersion(warm_start->model, warm_start->version);
-      spec.warm_start_shards = source.shards;
-      spec.warm_start_metadata = source.ParseMetadata();
-    }
-    const Json baseline = job.baseline.is_null() ? DescribeBaseline(job) : job.baseline;
-    if (!baseline.empty()) {
-      spec.gate.previous = {baseline.at("version"),
-                            ParseJsonText(baseline.at("metadata").get<std::string>())};
-      if (job.compared_version) {
-        spec.gate.previous->shards =
-            GetPinnedVersion(job.request.model, job.compared_version).shards;
-        spec.gate.previous->trained_pair_blobs = ListTrainedPairBlobs(job);
-      }
-      spec.gate.recent_metrics = baseline.value("recent_metrics", std::vector<double>());
-      spec.gate.group_baselines = baseline.value("group_baselines", GroupBaselines());
-      spec.gate.window = TimeWindow::FromOptions(job.request.input);
-      const InputOptions ratings = GetRatingsOptions(job.request.input);
-      spec.gate.has_timed_ratings = !ratings.inputs.empty() && ratings.time_column;
-    }
+    JobRunSpec spec = sources_.CreateRunSpec(job);
+    spec.shard_missing_since = failed_wait && failed_wait->versions == job.ListSourceVersions()
+                                   ? failed_wait->start_time
+                                   : scheduler_.GetOutageStart(job.id);
     run_ = std::make_unique<JobRun>(
-        context_, std::move(spec), stored_state,
+        context_, scheduler_, std::move(spec), stored_state,
         run_scope_.Bind([this](const JobRunResult& result) { HandleRunResult(result); }));
-    run_->SetPublicationCheck([this] { return transfers_.IsPublishingTopK(); });
-    run_->SetTransferMemoryQuery([this] { return transfers_.GetWorkerMemoryBytes(); });
-    UpdateVersionShards();
+    run_->SetVersionShards(sources_.RequestShards(job));
   } catch (const Error& error) {
-    FailJob(job, error.what());
+    return FailJob(job, error.what());
   }
-}
-
-void JobQueue::UpdateVersionShards() {
-  if (!run_) return;
-  const Job& job = queue_.front();
-  VersionShards shards;
-  const auto request_version = [&](const std::string& model, std::optional<uint64_t> number) {
-    const ModelVersion& version = GetPinnedVersion(model, number);
-    const Availability availability = transfers_.GetRestorer().RequestVersion(version);
-    if (availability.state == Availability::kRestoring)
-      shards.waiting_reason = fmt::format("{}@{}: {}", model, version.number, availability.reason);
-    return &version;
-  };
-  if (const auto& source = job.request.warm_start)
-    shards.warm_start = request_version(source->model, source->version)->shards;
-  if (job.compared_version) {
-    shards.baseline = request_version(job.request.model, job.compared_version)->shards;
-    shards.baseline_trained_pairs = ListTrainedPairBlobs(job);
-  }
-  run_->SetVersionShards(std::move(shards));
+  job.suspended_state.reset();
+  job.checkpoint_reference.reset();
+  ScheduleJobs();
 }
 
 void JobQueue::HandleRunResult(const JobRunResult& result) {
-  JobStatus status = GetStatus(queue_.front());
+  JobStatus status = GetStatus(*running_job_);
   finished_run_ = std::move(run_);
+  if (result.suspended_state) return SuspendJob(*result.suspended_state);
   if (result.shard_missing_since)
-    failed_wait_ = {ListSourceVersions(queue_.front()), *result.shard_missing_since};
+    failed_wait_ = {running_job_->ListSourceVersions(), *result.shard_missing_since};
   if (result.error.empty()) return StoreModel(result, std::move(status));
   status.SetFailed(AppendWaitingReason(result.error.substr(0, kMaxErrorBytes), status));
-  FinishJob(queue_.front(), status, {});
+  FinishJob(*running_job_, status, {});
+}
+
+// A job that yields before it has trained selects its versions again, since a rollback or a
+// deletion is how an operator resolves the loss of a shard.
+void JobQueue::SuspendJob(const RunState& state) {
+  Job& job = *running_job_;
+  const bool has_yielded = scheduler_.RevokeWorkers();
+  MetaWrite run_write{GetRunKey(job.id)};
+  if (has_yielded && !HasTrained(state) && !job.ListSourceVersions().empty()) {
+    JobSources::UndoSelection(job);
+    job.version_pins = sources_.PinVersions(job);
+  } else {
+    job.is_suspended = true;
+    KeepSuspendedState(job, state);
+    run_write.value = EncodeRunState(state);
+  }
+  CommitStop({job.Encode(), std::move(run_write)},
+             fmt::format("{} is suspended after epoch {}, {}", job.id, state.epochs_committed(),
+                         has_yielded ? "since it waits for absent workers"
+                                     : "for a job of higher priority"),
+             /*has_workers=*/true);
+}
+
+// `writes` end or suspend a job, which is the running one if it `has_workers`.
+void JobQueue::CommitStop(std::vector<MetaWrite> writes, const std::string& message,
+                          bool has_workers) {
+  if (has_workers) {
+    run_scope_.CancelAll();
+    run_.reset();
+    running_job_ = nullptr;
+  }
+  context_.store.Commit(std::move(writes), scope_.Bind([this, message, has_workers] {
+    spdlog::info("{}", message);
+    if (has_workers) ReleaseWorkers(context_);
+  }));
+  context_.loop.Post(scope_.Bind([this] {
+    on_job_stopped_();
+    finished_run_.reset();
+    ScheduleJobs();
+    if (queue_.empty()) failed_wait_.reset();
+  }));
 }
 
 // Commits the model as a version, or keeps it as a candidate if the gate has refused it.
 void JobQueue::StoreModel(const JobRunResult& result, JobStatus status) {
-  const Job& job = queue_.front();
+  const Job& job = *running_job_;
   ModelMetadata metadata = result.metadata;
   metadata.input = DescribeTimeOptions(job.request.input);
   Candidate candidate{
@@ -567,32 +480,19 @@ void JobQueue::FailJob(const Job& job, const std::string& error) {
 // The job leaves the queue in the same transaction as `writes`, so it has exactly one final state.
 void JobQueue::FinishJob(const Job& job, const JobStatus& status, std::vector<MetaWrite> writes,
                          const Json& candidate) {
-  if (job.is_started) {
-    version_pins_.clear();
-    run_scope_.CancelAll();
-    run_.reset();
-  }
   const std::string message = status.error ? fmt::format("{} failed: {:?}", job.id, *status.error)
                                            : fmt::format("{} committed model {} version {}", job.id,
                                                          job.request.model, status.version.value());
-  writes.push_back({GetQueueKey(job.sequence)});
+  writes.push_back({job.GetKey()});
   writes.push_back({GetRunKey(job.id)});
   Json encoded_status = status;
   if (!candidate.is_null()) encoded_status["candidate"] = candidate;
   history_.AddJob({job.id, status.ComputeRevision(), job.sequence, job.request.request_id,
                    job.request_digest, std::move(encoded_status)},
                   writes);
-  context_.store.Commit(std::move(writes), scope_.Bind([this, message, has_run = job.is_started] {
-    spdlog::info("{}", message);
-    if (has_run) ReleaseWorkers(context_);
-  }));
-  queue_.erase(std::ranges::find(queue_, job.sequence, &Job::sequence));
-  context_.loop.Post(scope_.Bind([this] {
-    on_job_finished_();
-    finished_run_.reset();
-    StartNextJob();
-    if (queue_.empty()) failed_wait_.reset();
-  }));
+  CommitStop(std::move(writes), message, /*has_workers=*/&job == running_job_);
+  scheduler_.RemoveJob(job.id);
+  queue_.erase(uint64_t{job.sequence});
 }
 
 void JobQueue::EnforceDeadlines() {
@@ -601,12 +501,13 @@ void JobQueue::EnforceDeadlines() {
     return ToSeconds(std::chrono::milliseconds(now_ms - job.submitted_at_ms)) >
            job.request.deadline_seconds;
   };
-  for (auto job = std::ranges::find_if(queue_, is_late); job != queue_.end();
-       job = std::ranges::find_if(queue_, is_late)) {
+  const auto jobs = std::views::values(queue_);
+  for (auto job = std::ranges::find_if(jobs, is_late); job != jobs.end();
+       job = std::ranges::find_if(jobs, is_late)) {
     const JobStatus status = GetStatus(*job);
     const std::string error =
         fmt::format("the deadline of {} s passed while the job was {}",
-                    job->request.deadline_seconds, GetJobStateName(status.state));
+                    (*job).request.deadline_seconds, GetJobStateName(status.state));
     FailJob(*job, AppendWaitingReason(error, status));
   }
 }
@@ -614,9 +515,8 @@ void JobQueue::EnforceDeadlines() {
 void JobQueue::RunTick() {
   EnforceDeadlines();
   SkipLostTrainedPairs();
-  YieldToIndependentJob();
-  UpdateVersionShards();
-  StartNextJob();  // It may have waited for a manifest.
+  if (run_) run_->SetVersionShards(sources_.RequestShards(*running_job_));
+  ScheduleJobs();
   context_.loop.PostAfter(kJobTickInterval, scope_.Bind([this] { RunTick(); }));
 }
 

@@ -1,10 +1,9 @@
-// Jobs from submission to their final state. They run one at a time, in order of submission, except
-// that a job whose version has no readable copy yields to those of other models.
+// Jobs from submission to their final state. One runs at a time, as the Scheduler decides.
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -15,6 +14,7 @@
 #include "coordinator/catalog/job_history.h"
 #include "coordinator/catalog/version_catalog.h"
 #include "coordinator/jobs/job_run.h"
+#include "coordinator/jobs/job_sources.h"
 #include "coordinator/records/job_request.h"
 #include "coordinator/transfer/transfer_queue.h"
 
@@ -26,13 +26,11 @@ inline constexpr size_t kMaxUnfinishedJobs = 256;
 // job id throw kNotFound for an unknown one.
 class JobQueue {
  public:
-  // Returns the versions that the running job of `snapshot` reads.
-  static std::set<VersionId> ListVersionsInUse(const KeyValueMap& snapshot);
-
-  // Resumes the job that was running, which references its checkpoint before this call returns.
-  // `on_job_finished` runs from the loop.
-  JobQueue(const CoordinatorContext& context, VersionCatalog& versions, TransferQueue& transfers,
-           const KeyValueMap& snapshot, std::function<void()> on_job_finished);
+  // Resumes the job that was running. It and the suspended ones reference their checkpoints before
+  // this call returns. `on_job_stopped` runs from the loop after a job's end or suspension.
+  JobQueue(const CoordinatorContext& context, Scheduler& scheduler, VersionCatalog& versions,
+           TransferQueue& transfers, const KeyValueMap& snapshot,
+           std::function<void()> on_job_stopped);
 
   // Returns the job's id. A repeated request returns that of the earlier job, and retries its
   // failed publication; any other throws `refusal`. Throws kConflict if its request_id was used for
@@ -63,6 +61,8 @@ class JobQueue {
   const JobHistory& GetHistory() const { return history_; }
   // Returns null if no job is running.
   const JobRun* GetRun() const { return run_.get(); }
+  // Returns the ids of the stored segments from which suspended jobs resume.
+  std::set<std::string> ListSuspendedDatasetIds() const;
 
  private:
   struct ShardWait {
@@ -70,46 +70,29 @@ class JobQueue {
     TimePoint start_time;
   };
 
-  struct Job {
-    std::string id;
-    uint64_t sequence = 0;
-    JobRequest request;
-    std::string request_digest;
-    int64_t submitted_at_ms = 0;
-    // Once set, the warm start names a version, and only the first job of the queue has it set.
-    bool is_started = false;
-    // With max_regression: the newest version when the job started, whose shards it reads.
-    std::optional<uint64_t> compared_version;
-    // That version with any gate, as {"version", "metadata"}, since it may be deleted meanwhile. An
-    // empty object if there was none, and null if the job has not started or did so before 0.5.0.
-    Json baseline;
-    // The request names no version for the warm start, and the start has selected the newest.
-    bool has_selected_warm_start = false;
-    std::string load_error;  // Why a stored job cannot continue.
+  struct Job : QueuedJob {
+    std::vector<ReleaseHandle> version_pins;
+    // Both are set from a suspension until the next run exists.
+    std::optional<RunState> suspended_state;
+    ReleaseHandle checkpoint_reference;
   };
 
-  static MetaWrite EncodeJob(const Job& job);
-  static Job DecodeJob(const Json& record);
+  Job& AddJob(QueuedJob record);
+  void KeepSuspendedState(Job& job, RunState state) const;
   const Job* FindUnfinished(const std::string& job_id) const;
-  std::optional<std::string> FindRepeatedRequest(const Job& job) const;
+  std::optional<std::string> FindRepeatedRequest(const QueuedJob& job) const;
   JobStatus GetStatus(const Job& job) const;
   Json DescribeCandidate(const FinishedJob& job) const;
   Json FindPromotion(const std::string& model, const std::string& job_id) const;
   Error DescribeMissingCandidate(const std::string& model, const std::string& job_id) const;
 
-  Json DescribeBaseline(const Job& job) const;
+  void ScheduleJobs();
   void StartNextJob();
   void SkipLostTrainedPairs();
-  void YieldToIndependentJob();
-  void PinVersions(const Job& job);
-  const ModelVersion& GetPinnedVersion(const std::string& model,
-                                       std::optional<uint64_t> number) const;
-  std::vector<Digest> ListTrainedPairBlobs(const Job& job) const;
-  // Returns the versions whose shards a started job reads.
-  static std::set<VersionId> ListSourceVersions(const Job& job);
   void CreateRun(const std::string& stored_state);
-  void UpdateVersionShards();
   void HandleRunResult(const JobRunResult& result);
+  void SuspendJob(const RunState& state);
+  void CommitStop(std::vector<MetaWrite> writes, const std::string& message, bool has_workers);
   void StoreModel(const JobRunResult& result, JobStatus status);
   void FailJob(const Job& job, const std::string& error);
   void FinishJob(const Job& job, const JobStatus& status, std::vector<MetaWrite> writes,
@@ -118,15 +101,16 @@ class JobQueue {
   void RunTick();
 
   CoordinatorContext context_;
+  Scheduler& scheduler_;
   VersionCatalog& versions_;
   TransferQueue& transfers_;
   JobHistory history_;
-  std::function<void()> on_job_finished_;
-  std::deque<Job> queue_;
+  JobSources sources_{versions_, transfers_.GetRestorer(), context_.blobs};
+  std::function<void()> on_job_stopped_;
+  std::map<uint64_t, Job> queue_;  // By sequence.
   uint64_t last_sequence_ = 0;
-  // Of the versions that the first job reads, since a promotion may apply retention while it runs.
-  std::vector<ReleaseHandle> version_pins_;
-  std::unique_ptr<JobRun> run_;  // That of the first job of the queue.
+  Job* running_job_ = nullptr;   // It has the workers.
+  std::unique_ptr<JobRun> run_;  // That job's, once its start has committed.
   // Set while the run waits for its baseline's trained pairs, and for none of that version's
   // shards.
   std::optional<TimePoint> trained_pairs_missing_since_;
@@ -134,7 +118,7 @@ class JobQueue {
   std::unique_ptr<JobRun> finished_run_;
   std::optional<ShardWait>
       failed_wait_;          // Of the previous job, for JobRunSpec::shard_missing_since.
-  CallbackScope run_scope_;  // Cancelled when the first job finishes.
+  CallbackScope run_scope_;  // Cancelled when the running job stops.
   CallbackScope scope_;
 };
 

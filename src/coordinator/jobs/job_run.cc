@@ -9,6 +9,9 @@
 
 #include "base/proto.h"
 #include "coordinator/health/worker_monitor.h"
+#include "coordinator/jobs/directory_view.h"
+#include "coordinator/jobs/fetched_blobs.h"
+#include "coordinator/jobs/worker_failures.h"
 #include "coordinator/membership/waiting_reason.h"
 #include "coordinator/records/stored_record.h"
 #include "coordinator/run/attempt_controller.h"
@@ -16,10 +19,9 @@
 #include "coordinator/run/checkpointer.h"
 #include "coordinator/run/cut_collector.h"
 #include "coordinator/run/pass_sequencer.h"
-#include "coordinator/run/ring_order.h"
 #include "coordinator/run/run_commands.h"
 #include "coordinator/run/run_status.h"
-#include "coordinator/run/worker_selection.h"
+#include "coordinator/scheduler/memory_grant.h"
 #include "model/schedule/schedule.h"
 #include "model/shard.h"
 #include "protocol/ingest_slots.h"
@@ -35,50 +37,6 @@ constexpr Duration kTickInterval = 100ms;
 constexpr Duration kAdvanceDelayPer100Nodes = 2ms;
 // Without an event, only a timeout can change the placement.
 constexpr Duration kReplanningIntervalPerNode = 500us;
-// Both count without progress, while a blob that the attempt fetches is only on excluded workers.
-constexpr Duration kBlobRelayDelay = 10s;
-constexpr Duration kMinCheckpointFetchTimeout = 90s;
-// The workers of a cluster that starts arrive within this time, so its jobs keep their order.
-constexpr Duration kYieldDelay = 1min;
-constexpr size_t kMaxFailedWorkerCount = 2;
-
-class DirectoryView final : public BlobView {
- public:
-  DirectoryView(BlobDirectory& blobs, const Membership& membership)
-      : blobs_(blobs), membership_(membership) {}
-
-  bool AreReadable(const std::vector<Digest>& digests) const override {
-    return blobs_.AreReadable(digests);
-  }
-  bool AreDurable(const std::vector<Digest>& digests) const override {
-    return blobs_.AreDurable(digests);
-  }
-  std::map<std::string, size_t> CountCopiesByNode(
-      const std::vector<Digest>& digests) const override {
-    std::map<std::string, size_t> counts;
-    for (const Digest& digest : digests) {
-      for (const NodeRecord* holder : blobs_.ListHolders(digest)) ++counts[holder->identity.name];
-    }
-    if (!digests.empty()) return counts;
-    for (const auto& [name, node] : membership_.GetNodes()) counts[name] = blobs_.CountCopies(name);
-    return counts;
-  }
-  ReleaseHandle AddReference(std::vector<Digest> digests, bool is_urgent) override {
-    return blobs_.AddReference(std::move(digests), is_urgent);
-  }
-  ReleaseHandle SuspendDeletion() override { return blobs_.ProtectNewBlobs(); }
-  bool HasPendingFirstCopies() const override { return blobs_.HasPendingFirstCopies(); }
-  bool HaveExtraCopies(const std::vector<Digest>& digests) const override {
-    return blobs_.HaveExtraCopies(digests);
-  }
-  ReleaseHandle AddCheckpointReference(std::vector<Digest> digests) override {
-    return blobs_.AddCheckpointReference(std::move(digests));
-  }
-
- private:
-  BlobDirectory& blobs_;
-  const Membership& membership_;
-};
 
 }  // namespace
 
@@ -87,14 +45,20 @@ class DirectoryView final : public BlobView {
 // before any worker hears of it, and no step starts during a commit.
 class JobRun::State {
  public:
-  State(const CoordinatorContext& context, JobRunSpec spec, const std::string& stored_state,
-        std::function<void(JobRunResult)> on_finished)
+  State(const CoordinatorContext& context, Scheduler& scheduler, JobRunSpec spec,
+        const std::string& stored_state, std::function<void(JobRunResult)> on_finished)
       : context_(context),
         spec_(std::make_unique<JobRunSpec>(std::move(spec))),
         on_finished_(std::move(on_finished)),
         state_(DecodeRunState(stored_state)),
         blobs_(context.blobs, context.membership),
         monitor_(context.loop, context.membership, context.speeds, spec_->replica_count),
+        memory_(scheduler, *spec_, state_, monitor_,
+                [this] {
+                  is_placement_stale_ = true;
+                  ScheduleAdvance();
+                }),
+        failures_(*spec_, monitor_),
         checkpointer_(blobs_, spec_->checkpoint_interval_seconds, state_, GetTime()),
         blob_listener_(context.blobs.AddListener([this] {
           checkpointer_.RecordBlobProgress(GetTime());
@@ -113,25 +77,6 @@ class JobRun::State {
 
   const RunState& GetState() const { return state_; }
 
-  bool HoldsMemory() const {
-    return GetPhase(state_) != RunPhase::kWaiting && !IsListingSegments(state_);
-  }
-  bool IsAllocating() const {
-    return is_starting_attempt_ ||
-           (HoldsMemory() && state_.next_pass() <= state_.resumed_checkpoint().pass());
-  }
-
-  // Ingest measures the process, so only the memory of training needs an estimate.
-  uint64_t GetTransferBudget(const RunState& state) const {
-    if (ExcludesTransfers()) return 0;
-    return std::max<uint64_t>(state.transfer_bytes(), EstimateUnusedBytes(*spec_, state, monitor_));
-  }
-
-  void SetPublicationCheck(std::function<bool()> check) { is_publishing_top_k_ = std::move(check); }
-  void SetTransferMemoryQuery(std::function<uint64_t()> query) {
-    get_transfer_bytes_ = std::move(query);
-  }
-
   void SetVersionShards(VersionShards shards) {
     spec_->warm_start_shards = std::move(shards.warm_start);
     if (auto& previous = spec_->gate.previous) {
@@ -141,11 +86,25 @@ class JobRun::State {
     restoration_reason_ = std::move(shards.waiting_reason);
   }
 
-  void HandleTransferEnd() {
-    RecordTransferOverlap();
-    if (!AwaitsPublication()) return;
-    is_placement_stale_ = true;
-    ScheduleAdvance();
+  void SetSuspensionRequested(bool is_requested) {
+    if (std::exchange(is_suspension_requested_, is_requested) != is_requested) ScheduleAdvance();
+  }
+
+  JobWait GetWait() const {
+    if (const std::string exclusion = failures_.DescribeLastExclusion(); !exclusion.empty())
+      return {JobWait::kFault, "no worker is in service; " + exclusion};
+    if (!HoldsMemory(state_) && !restoration_reason_.empty())
+      return {JobWait::kRestoration, restoration_reason_};
+    if (JobWait wait = attempt_->controller.GetWait(); wait.cause != JobWait::kNone) return wait;
+    const bool is_committing = GetPhase(state_) == RunPhase::kCommitting;
+    if (std::string reason = FindWaitingReason(context_.membership, is_committing); !reason.empty())
+      return {JobWait::kFault, std::move(reason)};
+    if (checkpointer_.IsCommitStalled(GetTime())) {
+      return {JobWait::kFault,
+              "the shards are not reaching three disks; check the workers' disks and links"};
+    }
+    std::string reason = memory_.GetWaitingReason();
+    return {reason.empty() ? JobWait::kNone : JobWait::kTransfer, std::move(reason)};
   }
 
   JobStatus GetStatus() const {
@@ -153,19 +112,7 @@ class JobRun::State {
     JobStatus status =
         DescribeRun(state_, monitor_, attempt_->counters,
                     pass ? std::optional(pass->spec.index) : std::nullopt, GetInstant().unix_ms);
-    status.waiting_reason = attempt_->controller.GetWaitingReason();
-    if (!HoldsMemory() && !restoration_reason_.empty()) status.waiting_reason = restoration_reason_;
-    if (!failure_ && !last_exclusion_.empty() && monitor_.ListHealthyWorkers().empty())
-      status.waiting_reason = "no worker is in service; " + last_exclusion_;
-    if (status.waiting_reason.empty() && checkpointer_.IsCommitStalled(GetTime()) &&
-        FindWaitingReason(context_.membership, /*is_committing=*/true).empty()) {
-      status.waiting_reason =
-          "the shards are not reaching three disks; check the workers' disks and links";
-    }
-    if (status.waiting_reason.empty() && AwaitsPublication() &&
-        FindWaitingReason(context_.membership, /*is_committing=*/false).empty()) {
-      status.waiting_reason = is_publishing_top_k_() ? kTopKWaitingReason : kTransferWaitingReason;
-    }
+    status.waiting_reason = GetWait().reason;
     if (const auto& comparison = attempt_->comparison) {
       status.comparison = {spec_->gate.previous->number, comparison->user_count, comparison->value,
                            comparison->previous_value, comparison->regression_standard_error};
@@ -174,15 +121,6 @@ class JobRun::State {
     if (status.checks.empty() && status.dataset)
       status.checks = spec_->gate.CheckDataset(*status.dataset);
     return status;
-  }
-
-  bool AwaitsShard() const {
-    return attempt_->controller.IsIngesting() && attempt_->controller.GetShardOutageStart();
-  }
-
-  bool CanYield() const {
-    return !is_finished_ && AwaitsShard() && !HasTrained(state_) &&
-           GetTime() - attempt_->controller.GetShardOutageStart().value_or(GetTime()) > kYieldDelay;
   }
 
   bool IsRebuildingReplicas() const {
@@ -208,84 +146,38 @@ class JobRun::State {
   struct Attempt {
     AttemptController controller;
     PassSequencer passes;
+    FetchedBlobs fetched_blobs;
     AttemptCounters counters;
     std::vector<GateCheck> checks;  // Set with the first gated pass, like the next member.
     std::optional<ModelComparison> comparison;
-    std::optional<AttemptEnd> reported_end;  // Caused by a report of a worker.
-    bool has_overlapped_transfer = false;
-    std::map<Digest, ReleaseHandle> relayed_blobs;
+    // The next pass, while the workers only save its rows for a suspension.
+    std::optional<PassRelease> held_pass;
     CutCollector cuts;
   };
 
   TimePoint GetTime() const { return context_.loop.GetTime(); }
   Instant GetInstant() const { return {GetTime(), context_.loop.GetUnixMilliseconds()}; }
 
-  std::string ComputeVersionShardsDigest() const {
-    std::string text = ComputeModelDigest(spec_->warm_start_shards).ToHex();
-    if (spec_->gate.previous) text += ComputeModelDigest(spec_->gate.previous->ListBlobs()).ToHex();
-    return text;
-  }
+  bool AwaitsShard() const { return attempt_->controller.AwaitsShard(); }
 
-  // Release 0.5.0 stored no version_shards_digest.
   bool IngestsRestoredVersion() const {
-    const std::string& digest = state_.version_shards_digest();
-    return HoldsMemory() && attempt_->controller.IsIngesting() &&
+    return HoldsMemory(state_) && attempt_->controller.IsIngesting() &&
            (!restoration_reason_.empty() ||
-            (!digest.empty() && digest != ComputeVersionShardsDigest()));
+            attempt_->fetched_blobs.HaveVersionShardsChanged(state_));
   }
 
-  bool ExcludesTransfers() const { return has_yielded_to_transfer_ && IsAllocating(); }
-
-  // An excluded transfer has started no task that holds a shard.
-  uint64_t GetActiveTransferBytes() const {
-    return ExcludesTransfers() ? 0 : get_transfer_bytes_();
-  }
-
-  void RecordTransferOverlap() {
-    if (HoldsMemory() && GetActiveTransferBytes() > 0) attempt_->has_overlapped_transfer = true;
-  }
-
-  bool AwaitsPublication() const {
-    return !HoldsMemory() &&
-           (is_publishing_top_k_() || (state_.awaits_transfers() && GetActiveTransferBytes() > 0));
-  }
-
-  // Returns those of `digests` that only excluded workers have. They count as readable, since their
-  // links may work again.
-  std::vector<Digest> SelectIsolatedBlobs(std::vector<Digest> digests) const {
-    const auto is_excluded = [this](const NodeRecord* node) {
-      return monitor_.GetHealth(DescribeNode(*node)) >= NodeHealth::kUnreachable;
-    };
-    std::erase_if(digests, [&](const Digest& digest) {
-      const auto holders = context_.blobs.ListHolders(digest);
-      return holders.empty() || !std::ranges::all_of(holders, is_excluded);
-    });
-    return digests;
-  }
-
-  // It is false once the attempt trains.
-  bool IsCheckpointIsolated() const {
-    return HoldsMemory() && IsBeforeTraining(state_) && state_.has_resumed_checkpoint() &&
-           !SelectIsolatedBlobs(
-                ListCheckpointBlobs(state_.resumed_checkpoint(), /*includes_pass=*/true))
-                .empty();
-  }
-
-  // The holders have a session with the leader, so a meta node can pass a version's blobs on.
-  void RelayIsolatedBlobs() {
-    if (!attempt_->controller.IsIngesting()) return;
-    std::vector<Digest> digests;
-    if (spec_->gate.NeedsComparison()) digests = spec_->gate.previous->ListBlobs();
-    std::ranges::copy(spec_->warm_start_shards, std::back_inserter(digests));
-    for (const Digest& digest : SelectIsolatedBlobs(std::move(digests))) {
-      ReleaseHandle& copy = attempt_->relayed_blobs[digest];
-      if (!copy) copy = context_.blobs.AddMetaNodeCopy(digest);
-    }
+  // Whether ending the attempt now loses no training.
+  bool CanSuspend() const {
+    const auto& held_pass = attempt_->held_pass;
+    return IsBeforeTraining(state_) ||
+           (held_pass && state_.checkpoint().pass() == held_pass->spec.index);
   }
 
   void CreateAttempt(std::optional<TimePoint> shard_missing_since = {}) {
     attempt_.emplace(AttemptController(*spec_, monitor_, blobs_, GetTime(), shard_missing_since),
-                     PassSequencer(*spec_, blobs_, GetTime()));
+                     PassSequencer(*spec_, blobs_, GetTime()),
+                     FetchedBlobs(*spec_, context_.blobs, monitor_));
+    failures_.ResetAttempt();
     monitor_.ForgetStatuses();
   }
 
@@ -304,18 +196,20 @@ class JobRun::State {
 
   void RunTick() {
     if (is_finished_) return;
-    RecordTransferOverlap();
+    memory_.RecordTransferOverlap();
     monitor_.UpdateBackoffs();
     if (GetPhase(state_) != RunPhase::kWaiting) {
       monitor_.DetectBrokenLinks(state_.placement());
       // No other worker could fetch a shard that has no readable copy.
-      if (AwaitsShard() || IsCheckpointIsolated()) monitor_.ForgetBlockedWorkers();
+      if (AwaitsShard() || attempt_->fetched_blobs.IsCheckpointIsolated(state_))
+        monitor_.ForgetBlockedWorkers();
       monitor_.DetectBlockedWorkers();
       monitor_.DetectStragglers(state_.placement(), EstimateProgress());
     }
     // The first pass waits for every worker of the placement. A job that waits for more workers
     // holds no memory, so its exclusions expire.
-    if (HoldsMemory() && IsBeforeTraining(state_)) monitor_.ExtendLinkExclusions(kTickInterval);
+    if (HoldsMemory(state_) && IsBeforeTraining(state_))
+      monitor_.ExtendLinkExclusions(kTickInterval);
     is_placement_stale_ |= GetTime() >= replanning_due_at_;
     if (is_placement_stale_) {
       replanning_due_at_ = GetTime() + kReplanningIntervalPerNode * state_.placement().nodes_size();
@@ -361,28 +255,8 @@ class JobRun::State {
       checkpointer_.AddReport(name, std::move(*report.mutable_saved_shards()), GetTime());
     } else if (report.has_pass_spec()) {
       attempt_->passes.ReceivePass(attachment);
-    } else if (report.has_corruption()) {
-      attempt_->reported_end = {
-          fmt::format("a replica on {} is damaged: {}", name, report.corruption()),
-          AttemptEnd::kStall};
-    } else if (report.has_conflict()) {
-      attempt_->reported_end = {report.conflict()};
-    } else if (report.has_failure() && !failure_) {
-      failure_ = {report.failure()};
-    } else if (report.has_memory_failure() &&
-               (state_.transfer_bytes() > 0 || attempt_->has_overlapped_transfer)) {
-      attempt_->reported_end = {
-          .reason = fmt::format("it does not fit beside a transfer on {}", name),
-          .cause = AttemptEnd::kTransferMemory};
-    } else if (report.has_memory_failure() && state_.placement().nodes(0).speed() > 0 &&
-               !state_.requires_equal_segments()) {
-      attempt_->reported_end = {
-          .reason = fmt::format("unequal segments or spares do not fit on {}", name),
-          .cause = AttemptEnd::kUnequalSegments};
-    } else if (report.has_memory_failure() && !monitor_.HasLittleMemory(node)) {
-      RecordMemoryFailure(report.memory_failure());
-    } else if (report.has_memory_failure() || report.has_local_failure()) {
-      ExcludeWorker(node, report.memory_failure() + report.local_failure());
+    } else if (failures_.RecordReport(state_, node, report, memory_.HasSharedMemory())) {
+      is_placement_stale_ = true;
     }
     ScheduleAdvance();
   }
@@ -405,29 +279,6 @@ class JobRun::State {
     }
   }
 
-  // It is final only if the attempt had every worker, or the job has waited for the others in vain.
-  void RecordMemoryFailure(const std::string& reason) {
-    monitor_.ReinstateWorkers();
-    const uint32_t worker_count = state_.healthy_worker_count();
-    if (monitor_.ListHealthyWorkers().size() > worker_count ||
-        (monitor_.MayGainWorkers() && !state_.has_worker_wait_expired())) {
-      attempt_->reported_end = {.reason = reason, .cause = AttemptEnd::kTooFewWorkers};
-    } else if (!failure_) {
-      failure_ = {reason};
-    }
-  }
-
-  // The job continues as after a crash, until so many workers fail that the cause is not theirs.
-  void ExcludeWorker(const NodeRecord& node, const std::string& reason) {
-    spdlog::warn("job {}: worker {} is excluded: {}", spec_->job_id, node.identity.name, reason);
-    monitor_.RecordFailure(node);
-    last_exclusion_ = fmt::format("{} was excluded: {}", node.identity.name, reason);
-    is_placement_stale_ = true;
-    const bool is_widespread = monitor_.CountFailedWorkers() > kMaxFailedWorkerCount ||
-                               monitor_.CountExpectedWorkers() == 0;
-    if (is_widespread && !failure_) failure_ = {reason};
-  }
-
   // Steps
 
   void ScheduleAdvance() {
@@ -445,8 +296,9 @@ class JobRun::State {
 
   void Advance() {
     if (is_busy_ || is_finished_) return;
-    if (failure_) return Apply(*failure_);
-    if (attempt_->reported_end) return Apply(*attempt_->reported_end);
+    if (const auto& failure = failures_.GetJobFailure()) return Apply(*failure);
+    if (const auto& end = failures_.GetAttemptEnd()) return Apply(*end);
+    if (is_suspension_requested_ && CanSuspend()) return Suspend();
     if (IngestsRestoredVersion())
       return Apply(AttemptEnd{"a version that it reads has lost a blob"});
     // Until the term has settled, a node without a session may not have found this leader yet.
@@ -458,19 +310,9 @@ class JobRun::State {
     }
     if (AwaitsShard()) delayed_at_ = GetTime();
     const Duration stalled_time = GetTime() - std::max(monitor_.GetProgressTime(), delayed_at_);
-    const Duration fetch_timeout =
-        std::clamp<Duration>(std::chrono::milliseconds(state_.resumed_checkpoint().training_ms()),
-                             kMinCheckpointFetchTimeout, kProgressTimeout);
-    if (stalled_time > fetch_timeout && IsCheckpointIsolated()) {
-      return Apply(AttemptEnd{.reason = "only excluded workers have a shard of the checkpoint",
-                              .cause = AttemptEnd::kLostCheckpoint});
-    }
-    if (stalled_time > kBlobRelayDelay) RelayIsolatedBlobs();
-    if ((GetPhase(state_) == RunPhase::kIngesting || attempt_->controller.IsIngesting()) &&
-        stalled_time > kProgressTimeout) {
-      return Apply(AttemptEnd{
-          fmt::format("ingest made no progress for {:.0f} s", ToSeconds(kProgressTimeout)),
-          AttemptEnd::kStall});
+    if (const std::optional<AttemptEnd> end = attempt_->fetched_blobs.CheckProgress(
+            state_, attempt_->controller.IsIngesting(), stalled_time)) {
+      return Apply(*end);
     }
     if (!HasPlacedSegments(state_)) return;
     PassSequencer& passes = attempt_->passes;
@@ -479,6 +321,11 @@ class JobRun::State {
     if (const std::optional<AttemptEnd> end = passes.CheckProgress(GetTime())) return Apply(*end);
     if (passes.NeedsRecovery()) {
       ApplyStep(passes.RecoverPass(state_, attempt_->controller.IsReplicated(), GetInstant()));
+    } else if (const auto& held_pass = attempt_->held_pass) {
+      if (ApplyStep(checkpointer_.PlanStep(state_, held_pass->spec, GetTime()))) return;
+      // After a stall, the job trains another epoch and then tries again.
+      if (!is_suspension_requested_ || checkpointer_.IsCheckpointStalled(GetTime()))
+        Apply(*held_pass);
     } else if (!ApplyStep(checkpointer_.PlanStep(state_, passes.GetPass()->spec, GetTime()))) {
       ApplyStep(passes.CheckBarrier(state_));
     }
@@ -495,27 +342,26 @@ class JobRun::State {
   void Apply(const AttemptWait& /*step*/) {}
 
   void Apply(JobFailure step) {
-    if (!failure_ && !last_exclusion_.empty() && monitor_.ListHealthyWorkers().empty())
-      step.reason += "; " + last_exclusion_;
+    if (const std::string exclusion = failures_.DescribeLastExclusion(); !exclusion.empty())
+      step.reason += "; " + exclusion;
     Finish({.error = std::move(step.reason)});
   }
 
   void Apply(NewAttempt step) {
-    if (AwaitsPublication() || !restoration_reason_.empty()) {
+    if (!memory_.GetWaitingReason().empty() || !restoration_reason_.empty()) {
       delayed_at_ = GetTime();
       return;
     }
     step.state.mutable_run()->set_term(context_.store.GetTerm());
     step.state.mutable_run()->set_sequence(context_.membership.TakeSequenceNumber());
-    step.state.set_transfer_bytes(GetActiveTransferBytes());
-    step.state.set_version_shards_digest(ComputeVersionShardsDigest());
+    memory_.ReserveMemory(step.state);
+    step.state.set_version_shards_digest(attempt_->fetched_blobs.ComputeVersionShardsDigest());
     step.state.set_healthy_worker_count(monitor_.ListHealthyWorkers().size());
     std::vector<MetaWrite> writes;
     if (step.deletes_ledger)
       writes.push_back({.key = GetLedgerPrefix(spec_->job_id), .is_prefix = true});
-    is_starting_attempt_ = true;
     CommitState(std::move(step.state), std::move(writes), [this] {
-      is_starting_attempt_ = false;
+      memory_.ResetAttempt(/*has_lacked_memory_beside_transfer=*/false);
       spdlog::info("job {}: attempt {} starts on {} workers after epoch {} with {}", spec_->job_id,
                    state_.attempt(), state_.placement().nodes_size(), state_.epochs_committed(),
                    proto::job::RestoreOrder::Step_Name(state_.restore().step()));
@@ -532,24 +378,19 @@ class JobRun::State {
     if (const auto* failure = std::get_if<JobFailure>(&next)) return Apply(*failure);
     auto& state = std::get<RunState>(next);
     state.set_earlier_bytes_sent(attempt_->counters.GetBytesSent(state_));
-    CommitState(std::move(state), {},
-                [this, awaits_transfers = step.cause == AttemptEnd::kTransferMemory] {
-                  has_yielded_to_transfer_ |= awaits_transfers;
-                  CreateAttempt();
-                  checkpointer_.ResetToState(state_);
-                  is_placement_stale_ = true;
-                  Broadcast(MakeCommand(state_, Command::RELEASE));
-                });
+    CommitState(std::move(state), {}, [this, cause = step.cause] {
+      memory_.ResetAttempt(cause == AttemptEnd::kTransferMemory);
+      CreateAttempt();
+      checkpointer_.ResetToState(state_);
+      is_placement_stale_ = true;
+      Broadcast(MakeCommand(state_, Command::RELEASE));
+    });
   }
 
   void Apply(NewPlacement step) {
-    // A transfer that has started during ingest keeps its memory.
-    if (const uint64_t transfer_bytes = GetActiveTransferBytes();
-        transfer_bytes > 0 && GetPhase(state_) == RunPhase::kIngesting &&
-        transfer_bytes <= GetTransferBudget(state_) &&
-        transfer_bytes > GetTransferBudget(step.state)) {
-      return Apply(AttemptEnd{.reason = "its training does not fit beside a transfer",
-                              .cause = AttemptEnd::kTransferMemory});
+    if (!memory_.FitsBesideTransfer(step.state)) {
+      return Apply(
+          AttemptEnd{"its training does not fit beside a transfer", AttemptEnd::kTransferMemory});
     }
     const Placement& next = step.state.placement();
     for (const auto& move :
@@ -564,13 +405,14 @@ class JobRun::State {
       if (!checkpointer_.IsCommitting()) attempt_->passes.RecordProgress(GetTime());
       is_placement_stale_ = true;
       Broadcast(MakePlacementCommand(state_));
+      if (attempt_->held_pass) Broadcast(MakeSaveCommand());  // For new replicas.
     });
   }
 
   void Apply(TrainingStart step) {
     CommitState(std::move(step.state), {}, [this] {
       checkpointer_.ResetToState(state_);
-      attempt_->relayed_blobs.clear();
+      attempt_->fetched_blobs.StopRelaying();
       Broadcast(MakeCommand(state_, Command::END_INGEST));
     });
   }
@@ -583,6 +425,7 @@ class JobRun::State {
   }
 
   void Apply(PassRelease step) {
+    attempt_->held_pass.reset();
     ScheduleAdvance();
     if (IsGatedPass(step.spec)) {
       attempt_->comparison = GetComparison(spec_->options, step.spec);
@@ -607,6 +450,10 @@ class JobRun::State {
       CommitState(CommitPass(state_, spec_->options, attempt_->passes.GetPass()->spec, next->spec,
                              GetInstant().unix_ms),
                   writes, [this, next, is_new] {
+                    if (is_suspension_requested_ && CanCheckpoint(next->spec) &&
+                        attempt_->passes.IsUnstarted(next->spec)) {
+                      return HoldPass(std::move(*next));
+                    }
                     if (is_new && next->spec.solved_side == Side::kItems) {
                       attempt_->cuts.StartPass(state_.placement(), next->spec.index);
                       Broadcast(MakeCutCommand());
@@ -650,6 +497,21 @@ class JobRun::State {
             .gate_refusal = DescribeRefusal(attempt_->checks)});
   }
 
+  void HoldPass(PassRelease pass) {
+    spdlog::info("job {}: the rows after epoch {} are saved for a suspension", spec_->job_id,
+                 state_.epochs_committed());
+    checkpointer_.StartCheckpoint(state_, pass.spec, pass.encoded_spec, GetInstant());
+    attempt_->held_pass = std::move(pass);
+    Broadcast(MakeSaveCommand());
+  }
+
+  void Suspend() {
+    RunState next = SuspendRun(state_, GetInstant().unix_ms);
+    next.set_earlier_bytes_sent(attempt_->counters.GetBytesSent(state_));
+    next.set_max_sub_epochs_repeated(attempt_->counters.GetMaxRepeatedSubEpochs(state_));
+    Finish({.suspended_state = std::move(next)});
+  }
+
   // Stores `next` with `writes`, makes it the current state, and then calls `on_committed`.
   void CommitState(RunState next, std::vector<MetaWrite> writes,
                    std::function<void()> on_committed) {
@@ -685,6 +547,10 @@ class JobRun::State {
     return MakeCommand(state_, Command::START_PASS, pass.encoded_spec, std::move(command));
   }
 
+  Packet MakeSaveCommand() const {
+    return MakeCommand(state_, Command::SAVE_PASS, attempt_->held_pass.value().encoded_spec);
+  }
+
   Packet MakeCutCommand() const {
     return MakeCommand(state_, Command::SET_CUT, attempt_->cuts.GetCut());
   }
@@ -696,6 +562,7 @@ class JobRun::State {
     std::vector<Packet> commands = state_commands_;
     if (!attempt_->cuts.GetCut().empty()) commands.push_back(MakeCutCommand());
     if (attempt_->passes.GetPass()) commands.push_back(MakePassCommand());
+    if (attempt_->held_pass) commands.push_back(MakeSaveCommand());
     return commands;
   }
 
@@ -709,30 +576,26 @@ class JobRun::State {
   std::vector<Packet> state_commands_;
   DirectoryView blobs_;
   WorkerMonitor monitor_;
+  MemoryGrant memory_;
+  WorkerFailures failures_;
   Checkpointer checkpointer_;
   std::optional<Attempt> attempt_;  // Always set.
   ReleaseHandle blob_listener_;
-  std::optional<JobFailure> failure_;  // As a worker reported it.
-  std::string last_exclusion_;         // The worker and the error of the last ExcludeWorker.
-  std::function<bool()> is_publishing_top_k_ = [] { return false; };
-  std::function<uint64_t()> get_transfer_bytes_ = [] { return uint64_t{0}; };
   std::string restoration_reason_;  // As VersionShards::waiting_reason.
   TimePoint delayed_at_;            // Last by a publication or a missing shard, which is no stall.
   TimePoint replanning_due_at_;
   bool is_placement_stale_ = true;
   bool has_unplanned_node_change_ = true;
-  // As RunState.awaits_transfers, but for this term: an earlier leader's tasks may still run.
-  bool has_yielded_to_transfer_ = false;
-  bool is_starting_attempt_ = false;  // Its transfer_bytes are chosen, but not yet committed.
+  bool is_suspension_requested_ = false;
   bool is_advance_scheduled_ = false;
   bool is_busy_ = false;  // A commit or a background computation is in progress.
   bool is_finished_ = false;
   CallbackScope scope_;
 };
 
-JobRun::JobRun(const CoordinatorContext& context, JobRunSpec spec, const std::string& stored_state,
-               std::function<void(JobRunResult)> on_finished)
-    : state_(std::make_unique<State>(context, std::move(spec), stored_state,
+JobRun::JobRun(const CoordinatorContext& context, Scheduler& scheduler, JobRunSpec spec,
+               const std::string& stored_state, std::function<void(JobRunResult)> on_finished)
+    : state_(std::make_unique<State>(context, scheduler, std::move(spec), stored_state,
                                      std::move(on_finished))) {}
 
 JobRun::~JobRun() = default;
@@ -741,27 +604,13 @@ JobStatus JobRun::GetStatus() const { return state_->GetStatus(); }
 
 void JobRun::SetVersionShards(VersionShards shards) { state_->SetVersionShards(std::move(shards)); }
 
-bool JobRun::IsAllocating() const { return state_->IsAllocating(); }
-
-void JobRun::SetPublicationCheck(std::function<bool()> is_publishing_top_k) {
-  state_->SetPublicationCheck(std::move(is_publishing_top_k));
+void JobRun::SetSuspensionRequested(bool is_requested) {
+  state_->SetSuspensionRequested(is_requested);
 }
 
-void JobRun::SetTransferMemoryQuery(std::function<uint64_t()> get_transfer_bytes) {
-  state_->SetTransferMemoryQuery(std::move(get_transfer_bytes));
-}
+JobWait JobRun::GetWait() const { return state_->GetWait(); }
 
-void JobRun::HandleTransferEnd() { state_->HandleTransferEnd(); }
-
-uint64_t JobRun::GetTransferBytes() const {
-  return IsAllocating() ? state_->GetTransferBudget(state_->GetState()) : UINT64_MAX;
-}
-
-bool JobRun::AwaitsShard() const { return state_->AwaitsShard(); }
-
-bool JobRun::CanYield() const { return state_->CanYield(); }
-
-bool JobRun::HoldsMemory() const { return state_->HoldsMemory(); }
+bool JobRun::IsTraining() const { return !IsBeforeTraining(state_->GetState()); }
 
 const std::string& JobRun::GetDatasetId() const { return state_->GetState().dataset().id(); }
 

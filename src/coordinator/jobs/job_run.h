@@ -12,6 +12,7 @@
 #include "coordinator/membership/coordinator_context.h"
 #include "coordinator/records/job_keys.h"
 #include "coordinator/run/run_state.h"
+#include "coordinator/scheduler/scheduler.h"
 #include "model/metadata.h"
 #include "protocol/job_status.h"
 
@@ -19,6 +20,9 @@ namespace dsgd {
 
 struct JobRunResult {
   std::string error;  // Empty on success.
+  // If set, the job has not ended. The caller stores it, and references its checkpoints before it
+  // destroys the run.
+  std::optional<RunState> suspended_state;
   // On success: every shard is durable at the time of the callback, and referenced until the run is
   // destroyed.
   std::vector<Digest> shards;
@@ -45,8 +49,8 @@ class JobRun {
  public:
   // `stored_state` is the value of the run key, or empty. `on_finished` runs once, from the loop;
   // the run writes nothing to the store afterwards. Throws Error if `stored_state` is unusable.
-  JobRun(const CoordinatorContext& context, JobRunSpec spec, const std::string& stored_state,
-         std::function<void(JobRunResult)> on_finished);
+  JobRun(const CoordinatorContext& context, Scheduler& scheduler, JobRunSpec spec,
+         const std::string& stored_state, std::function<void(JobRunResult)> on_finished);
   ~JobRun();
 
   // Returns what the run knows of the job's status. The state is not a final one.
@@ -55,23 +59,12 @@ class JobRun {
   // An ingest restarts if the shards have changed. It leaves the workers' memory to a restoration.
   void SetVersionShards(VersionShards shards);
 
-  // Whether the workers' memory is growing: from an ingest or load until its first pass has ended.
-  bool IsAllocating() const;
-  // The run does not start allocating while `is_publishing_top_k` returns true.
-  void SetPublicationCheck(std::function<bool()> is_publishing_top_k);
-  // An attempt leaves `get_transfer_bytes()` of each worker's memory limit unused. If that is too
-  // little for the job, it waits until the result is 0, and then excludes transfers while
-  // allocating.
-  void SetTransferMemoryQuery(std::function<uint64_t()> get_transfer_bytes);
-  // Call it just before that result becomes 0, so that a waiting job precedes the next transfer.
-  void HandleTransferEnd();
-  // Returns the most memory per worker with which a transfer may start tasks now.
-  uint64_t GetTransferBytes() const;
-  bool HoldsMemory() const;
-  // Whether its ingest waits for a blob that has no readable copy.
-  bool AwaitsShard() const;
-  // Whether it has long waited for a version's shard, and has trained nothing that it could lose.
-  bool CanYield() const;
+  // While it is set, the run ends with a suspended_state as soon as that loses no training: at once
+  // before its first pass, and otherwise before the next epoch that can be a checkpoint.
+  void SetSuspensionRequested(bool is_requested);
+
+  bool IsTraining() const;  // Or committing.
+  JobWait GetWait() const;
 
   // Returns the id under which workers store the segments; empty during ingest.
   const std::string& GetDatasetId() const;

@@ -1,15 +1,21 @@
 #include "coordinator/jobs/required_manifests.h"
 
 #include <memory>
+#include <set>
+#include <utility>
 
 #include "coordinator/catalog/version_catalog.h"
-#include "coordinator/jobs/job_queue.h"
+#include "coordinator/jobs/queued_job.h"
 
 namespace dsgd {
 
 std::vector<std::string> ListRequiredManifests(const KeyValueMap& snapshot) {
   try {
-    return VersionCatalog::ListRequiredKeys(snapshot, JobQueue::ListVersionsInUse(snapshot));
+    std::set<VersionId> versions;
+    for (const QueuedJob& job : QueuedJob::ReadAll(snapshot)) {
+      if (job.is_started) versions.merge(job.ListSourceVersions());
+    }
+    return VersionCatalog::ListRequiredKeys(snapshot, std::move(versions));
   } catch (const Error&) {
     return {};  // The coordinator reads the same records, and reports the damaged one.
   }

@@ -34,10 +34,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterOverview, time_ms, cluster, models, ve
 
 // Returns the job that runs or is the next to run, or null.
 inline const JobView* FindUnfinishedJob(const std::vector<JobView>& jobs) {
+  const JobView* first = nullptr;
   for (const JobView& job : jobs) {
-    if (!job.HasEnded()) return &job;
+    if (!job.HasEnded() && (first == nullptr || job.queue_position < first->queue_position))
+      first = &job;
   }
-  return nullptr;
+  return first;
 }
 
 // Returns the job of each model that ended last, by the model's name.

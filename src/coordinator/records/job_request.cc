@@ -53,7 +53,7 @@ JobRequest JobRequest::Parse(const Json& json) {
   const RequestFields fields(
       json, "the job request",
       {"model", "request_id", "input", "options", "replicas", "audit_fraction",
-       "checkpoint_interval_seconds", "force_ingest", "deadline_seconds", "warm_start",
+       "checkpoint_interval_seconds", "force_ingest", "deadline_seconds", "priority", "warm_start",
        "quality_gate", "keep_versions", "publish", "publish_top_k", "group_items", "exclude_file",
        "overwrite"});
   JobRequest request;
@@ -81,6 +81,7 @@ JobRequest JobRequest::Parse(const Json& json) {
           .value_or(request.checkpoint_interval_seconds);
   request.deadline_seconds = fields.GetNumber("deadline_seconds", kMinSeconds, kMaxSeconds)
                                  .value_or(request.deadline_seconds);
+  request.priority = fields.GetSignedInteger("priority", -kMaxPriority, kMaxPriority).value_or(0);
   request.reuses_segments = !fields.GetBool("force_ingest").value_or(false);
   request.keep_versions = fields.GetInteger("keep_versions", 1, UINT32_MAX);
   request.publish = fields.GetString("publish");
@@ -136,6 +137,7 @@ Json JobRequest::ToJson() const {
                             {"max_regression", quality_gate.max_regression}};
   }
   // These defaults are left out, so that a request of an earlier release keeps its digest.
+  if (priority != 0) json["priority"] = priority;
   if (!reuses_segments) json["force_ingest"] = true;
   if (quality_gate.max_shrinkage != QualityLimits::kDefaultMaxShrinkage) {
     json["quality_gate"]["max_shrinkage"] = quality_gate.max_shrinkage;

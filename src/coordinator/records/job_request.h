@@ -14,6 +14,8 @@
 
 namespace dsgd {
 
+inline constexpr int32_t kMaxPriority = 1000;  // And the lowest is its negative.
+
 struct JobRequest {
   // Throws kInvalidArgument, naming the field, if `json` is malformed or a value is out of range.
   static JobRequest Parse(const Json& json);
@@ -35,6 +37,7 @@ struct JobRequest {
   double checkpoint_interval_seconds = 300;
   bool reuses_segments = true;          // Those that an earlier job stored for the same input.
   double deadline_seconds = 24 * 3600;  // From submission, so it includes the time in the queue.
+  int32_t priority = 0;                 // A job suspends a running one whose priority is lower.
   std::optional<WarmStartSource> warm_start;
   QualityLimits quality_gate;
   std::optional<uint64_t> keep_versions;  // Empty keeps every version.

@@ -62,6 +62,8 @@ void from_json(const Json& json, JobView& job) {
          .error = ReadNullable<std::string>(json, "error"),
          .version = ReadNullable<uint64_t>(json, "version"),
          .submitted_at_ms = ParseTimestamp(json.at("submitted_at")),
+         .priority = json.value("priority", 0),
+         .queue_position = ReadNullable<uint32_t>(json, "queue_position"),
          .rating_count = json.at("rating_count"),
          .progress = ReadTrainingProgress(json),
          .groups = json.value("groups", std::vector<GroupCounts>()),

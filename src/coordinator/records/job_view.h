@@ -13,9 +13,9 @@
 
 namespace dsgd {
 
-inline constexpr std::array kJobStates = {JobState::kQueued,    JobState::kIngesting,
-                                          JobState::kTraining,  JobState::kCommitting,
-                                          JobState::kCommitted, JobState::kFailed};
+inline constexpr std::array kJobStates = {
+    JobState::kQueued,     JobState::kSuspended, JobState::kIngesting, JobState::kTraining,
+    JobState::kCommitting, JobState::kCommitted, JobState::kFailed};
 
 // The status of a transfer that publishes a version.
 struct PublicationView {
@@ -48,6 +48,8 @@ struct JobView {
   std::optional<std::string> error;
   std::optional<uint64_t> version;
   int64_t submitted_at_ms = 0;
+  int32_t priority = 0;
+  std::optional<uint32_t> queue_position;  // As in JobSubmission.
   uint64_t rating_count = 0;
   // A summary has no history. A null metric is NaN in `history`, and absent from `validation`.
   TrainingProgress progress;

@@ -135,6 +135,15 @@ std::optional<uint64_t> RequestFields::GetInteger(const char* key, uint64_t min,
   return value->get<uint64_t>();
 }
 
+std::optional<int32_t> RequestFields::GetSignedInteger(const char* key, int32_t min,
+                                                       int32_t max) const {
+  const Json* value = Find(key);
+  if (value == nullptr) return std::nullopt;
+  if (!value->is_number_integer() || value->get<double>() < min || value->get<double>() > max)
+    ThrowInvalidField(key, fmt::format("an integer from {} to {}", min, max), *value);
+  return value->get<int32_t>();
+}
+
 std::optional<double> RequestFields::GetNumber(const char* key, double min, double max) const {
   const Json* value = Find(key);
   if (value == nullptr) return std::nullopt;

@@ -42,6 +42,7 @@ class RequestFields {
   std::optional<std::string> GetString(const char* key) const;
   std::optional<bool> GetBool(const char* key) const;
   std::optional<uint64_t> GetInteger(const char* key, uint64_t min, uint64_t max) const;
+  std::optional<int32_t> GetSignedInteger(const char* key, int32_t min, int32_t max) const;
   std::optional<double> GetNumber(const char* key, double min, double max) const;
 
  private:

@@ -48,8 +48,16 @@ AttemptStep AttemptController::PlanStep(const RunState& state, bool are_replicas
   waiting_reason_.clear();
   AttemptStep step = SelectStep(state, are_replicas_needed, now);
   const auto* wait = std::get_if<AttemptWait>(&step);
-  if (wait != nullptr && !wait->reason.empty()) waiting_reason_ = wait->reason;
+  const bool has_reason = wait != nullptr && !wait->reason.empty();
+  if (has_reason) waiting_reason_ = wait->reason;
+  awaits_absent_workers_ = has_reason && !HasPlacedSegments(state);
   return step;
+}
+
+JobWait AttemptController::GetWait() const {
+  if (waiting_reason_.empty()) return {};
+  if (AwaitsShard()) return {JobWait::kMissingShard, waiting_reason_};
+  return {awaits_absent_workers_ ? JobWait::kAbsentWorkers : JobWait::kFault, waiting_reason_};
 }
 
 AttemptStep AttemptController::SelectStep(const RunState& state, bool are_replicas_needed,

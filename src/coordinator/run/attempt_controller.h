@@ -36,6 +36,9 @@ class AttemptController {
   bool IsHandingOver(const std::string& name) const { return handover_workers_.contains(name); }
   // Returns what the last PlanStep found the job to be waiting for, or an empty string.
   const std::string& GetWaitingReason() const { return waiting_reason_; }
+  JobWait GetWait() const;
+  // Whether its ingest waits for a blob that has no readable copy.
+  bool AwaitsShard() const { return is_ingesting_ && GetShardOutageStart(); }
   bool IsIngesting() const { return is_ingesting_; }
   // Whether it found a segment being built or unreachable. The timeout of a pass does not apply
   // then.
@@ -66,6 +69,7 @@ class AttemptController {
   TimePoint placed_at_;
   std::optional<TimePoint> slot_absent_since_;  // While a lost slot waits for its worker.
   std::string waiting_reason_;
+  bool awaits_absent_workers_ = false;
 };
 
 }  // namespace dsgd

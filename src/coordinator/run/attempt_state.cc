@@ -17,6 +17,14 @@ using Node = WorkerView::Node;
 constexpr uint32_t kMaxAttemptCount = 100;
 constexpr uint32_t kMaxStallCount = 3;
 
+void ClearAttempt(RunState& state, uint32_t uncommitted_sub_epochs) {
+  state.set_phase(RunState::WAITING);
+  state.clear_ring();
+  state.mutable_placement()->clear_segments();
+  state.set_finished_sub_epochs(uint64_t{state.epochs_committed()} * ParseSummary(state).grid_size +
+                                uncommitted_sub_epochs);
+}
+
 }  // namespace
 
 RunState BeginAttempt(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
@@ -70,12 +78,11 @@ RunState RecordIngestResult(const JobRunSpec& spec, const RunState& state,
 std::variant<RunState, JobFailure> EndAttempt(RunState state, const AttemptEnd& end,
                                               uint32_t uncommitted_sub_epochs, int64_t unix_ms) {
   state.set_stall_count(state.stall_count() + (end.cause == AttemptEnd::kStall ? 1 : 0));
-  if (state.stall_count() > kMaxStallCount || state.attempt() >= kMaxAttemptCount) {
+  if (state.stall_count() > kMaxStallCount ||
+      state.attempt() >= kMaxAttemptCount + state.suspension_count()) {
     return JobFailure{
         fmt::format("gave up after {} attempts; in the last, {}", state.attempt(), end.reason)};
   }
-  state.set_phase(RunState::WAITING);
-  state.clear_ring();
   if (end.cause == AttemptEnd::kUnequalSegments) state.set_requires_equal_segments(true);
   if (end.cause == AttemptEnd::kTransferMemory) state.set_awaits_transfers(true);
   if (end.cause == AttemptEnd::kStraggler || end.cause == AttemptEnd::kUnequalSegments)
@@ -85,10 +92,15 @@ std::variant<RunState, JobFailure> EndAttempt(RunState state, const AttemptEnd& 
     state.set_insufficient_worker_count(
         std::max(state.insufficient_worker_count(), state.healthy_worker_count()));
   }
-  state.mutable_placement()->clear_segments();
-  state.set_finished_sub_epochs(uint64_t{state.epochs_committed()} * ParseSummary(state).grid_size +
-                                uncommitted_sub_epochs);
+  ClearAttempt(state, uncommitted_sub_epochs);
   SwitchTimer(state, RunState::INGEST, unix_ms);
+  return state;
+}
+
+RunState SuspendRun(RunState state, int64_t unix_ms) {
+  if (GetPhase(state) != RunPhase::kWaiting) ClearAttempt(state, /*uncommitted_sub_epochs=*/0);
+  state.set_suspension_count(state.suspension_count() + 1);
+  SwitchTimer(state, RunState::QUEUE, unix_ms);
   return state;
 }
 

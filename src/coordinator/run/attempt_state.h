@@ -25,4 +25,8 @@ RunState RecordIngestResult(const JobRunSpec& spec, const RunState& state,
 std::variant<RunState, JobFailure> EndAttempt(RunState state, const AttemptEnd& end,
                                               uint32_t uncommitted_sub_epochs, int64_t unix_ms);
 
+// Returns the state in which the job waits without workers, and is charged no time. An attempt that
+// trains must be between two passes, with the next one as its checkpoint.
+RunState SuspendRun(RunState state, int64_t unix_ms);
+
 }  // namespace dsgd

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace dsgd {
 namespace {
 
@@ -44,21 +46,31 @@ void Checkpointer::StartPass(const RunState& state, const PassSpec& spec,
   if (spec.is_final) {
     collector_ = ShardCollector(blobs_, spec.index, std::nullopt);
     commit_polled_at_ = commit_progressed_at_ = now.time;
-  } else if (is_unstarted && spec.is_resumable && spec.trained_epoch > 1 &&
-             ToSeconds(age) >= interval_seconds_ && (!collector_ || age > kCheckpointTimeout)) {
-    checkpointed_at_ = now.time;
-    const Digest pass_digest = Digest::Compute(encoded_spec.AsText());
-    pending_.set_pass(spec.index);
-    pending_.set_epoch_count(state.epochs_committed());
-    pending_.set_training_ms(GetRetainedTrainingMs(state, now.unix_ms));
-    pending_.set_pass_digest(pass_digest.ToHex());
-    collector_ = ShardCollector(blobs_, spec.index, pass_digest);
+  } else if (is_unstarted && CanCheckpoint(spec) && ToSeconds(age) >= interval_seconds_ &&
+             (!collector_ || age > kCheckpointTimeout)) {
+    StartCheckpoint(state, spec, encoded_spec, now);
   }
   if (spec.has_final_rows && !spec.is_final) {
     deletion_suspension_ = blobs_.SuspendDeletion();
   } else if (spec.index == state.next_pass()) {
     deletion_suspension_ = {};
   }
+}
+
+void Checkpointer::StartCheckpoint(const RunState& state, const PassSpec& spec,
+                                   const Buffer& encoded_spec, Instant now) {
+  checkpointed_at_ = now.time;
+  const Digest pass_digest = Digest::Compute(encoded_spec.AsText());
+  pending_.set_pass(spec.index);
+  pending_.set_epoch_count(state.epochs_committed());
+  pending_.set_training_ms(GetRetainedTrainingMs(state, now.unix_ms));
+  pending_.set_pass_digest(pass_digest.ToHex());
+  collector_ = ShardCollector(blobs_, spec.index, pass_digest);
+}
+
+bool Checkpointer::IsCheckpointStalled(TimePoint now) const {
+  return now - std::max(checkpointed_at_, progressed_at_) > kLostShardTimeout ||
+         now - checkpointed_at_ > kCheckpointTimeout;
 }
 
 void Checkpointer::AddReport(const std::string& worker, proto::job::SavedShards report,

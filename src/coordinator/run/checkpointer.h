@@ -25,6 +25,11 @@ struct DurableModel {
 struct SaveAgain {};  // Every copy of a final shard was lost.
 using SaveStep = std::variant<std::monostate, NewCheckpoint, DurableModel, SaveAgain, AttemptEnd>;
 
+// Whether the rows at the start of `spec` can be a checkpoint, if no worker has started it.
+inline bool CanCheckpoint(const PassSpec& spec) {
+  return spec.is_resumable && spec.trained_epoch > 1;
+}
+
 // One instance serves all attempts. `blobs` outlives it.
 class Checkpointer {
  public:
@@ -35,6 +40,11 @@ class Checkpointer {
   // Call it before `spec` is released. Only a pass that `is_unstarted` can become a checkpoint.
   void StartPass(const RunState& state, const PassSpec& spec, const Buffer& encoded_spec,
                  bool is_unstarted, Instant now);
+  // Makes the unstarted `spec` a checkpoint, whatever the interval. It needs CanCheckpoint.
+  void StartCheckpoint(const RunState& state, const PassSpec& spec, const Buffer& encoded_spec,
+                       Instant now);
+  // Whether the newest checkpoint is not expected to become durable.
+  bool IsCheckpointStalled(TimePoint now) const;
 
   void AddReport(const std::string& worker, proto::job::SavedShards report, TimePoint now);
   // Call it when a copy of any blob was reported.

@@ -19,7 +19,11 @@ class OutagePolicy {
  public:
   OutagePolicy(const JobRunSpec& spec, const WorkerView& workers, const BlobView& blobs,
                std::optional<TimePoint> shard_missing_since)
-      : spec_(spec), workers_(workers), blobs_(blobs), shard_missing_since_(shard_missing_since) {}
+      : spec_(spec),
+        workers_(workers),
+        blobs_(blobs),
+        shard_missing_since_(shard_missing_since),
+        checkpoint_missing_since_(shard_missing_since) {}
 
   // For the instance of the next step, so that a wait for a checkpoint counts toward the timeout of
   // a version that is missing too.

@@ -68,6 +68,10 @@ RunPhase GetPhase(const RunState& state) {
   return state.timer() == RunState::COMMIT ? RunPhase::kCommitting : RunPhase::kTraining;
 }
 
+bool HoldsMemory(const RunState& state) {
+  return GetPhase(state) != RunPhase::kWaiting && !IsListingSegments(state);
+}
+
 bool HasTrained(const RunState& state) {
   return !IsBeforeTraining(state) || state.elapsed_ms().contains(RunState::TRAIN);
 }

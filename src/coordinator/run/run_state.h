@@ -41,8 +41,8 @@ struct JobRunSpec {
   // The caller keeps its previous version referenced if it has max_regression.
   QualityGate gate;
   bool keeps_known_items = false;  // The final shards come with the blobs of KnownItems.
-  // Set if the previous job has just failed while it waited for the same versions' shards. The wait
-  // then continues, so that queued jobs do not each repeat it. A new leader starts it again.
+  // Set if this job has yielded, or the previous job has just failed while it waited for the same
+  // versions' shards. The timeouts of missing shards then continue. A new leader starts them again.
   std::optional<TimePoint> shard_missing_since;
 };
 
@@ -59,6 +59,21 @@ enum class RunPhase : uint8_t {
   kReplicating,  // The first standbys are built. A lost segment is still ingested again.
   kTraining,
   kCommitting,
+};
+
+// Why a job makes no progress.
+struct JobWait {
+  enum Cause : uint8_t {
+    kNone,
+    kAbsentWorkers,  // An attempt needs their memory, their segments or a checkpoint on them.
+    kMissingShard,   // Of a version or a checkpoint that ingest reads.
+    kRestoration,    // Of such a version.
+    kTransfer,       // It is using the workers' memory.
+    kFault,          // Of the workers or disks that the attempt uses.
+  };
+
+  Cause cause = kNone;
+  std::string reason;  // For the job's status.
 };
 
 // Two steps that every part may return.
@@ -125,6 +140,8 @@ inline bool IsBeforeTraining(const RunState& state) {
 inline bool HasPlacedSegments(const RunState& state) {
   return GetPhase(state) >= RunPhase::kReplicating;
 }
+// Whether the attempt has started to ingest or to load its segments.
+bool HoldsMemory(const RunState& state);
 // Whether any attempt of the job has started to train.
 bool HasTrained(const RunState& state);
 

@@ -76,19 +76,18 @@ uint64_t AttemptCounters::GetMaxRepeatedSubEpochs(const RunState& state) const {
   return std::max<uint64_t>(state.max_sub_epochs_repeated(), repeated_sub_epochs_);
 }
 
-JobStatus DescribeRun(const RunState& state, const WorkerView& workers,
-                      const AttemptCounters& counters, std::optional<uint32_t> pass,
-                      int64_t unix_ms) {
+JobStatus DescribeStoredRun(const RunState& state, int64_t unix_ms) {
   static constexpr std::array kStatesByTimer = {JobState::kQueued, JobState::kIngesting,
                                                 JobState::kTraining, JobState::kCommitting};
   JobStatus status{.state = kStatesByTimer.at(state.timer())};
-  const DatasetSummary summary = ParseSummary(state);
-  if (!state.summary_json().empty()) status.dataset = summary;
+  if (status.state == JobState::kQueued && state.suspension_count() > 0)
+    status.state = JobState::kSuspended;
+  if (!state.summary_json().empty()) status.dataset = ParseSummary(state);
   status.reused_partition_count = state.reused_partition_count();
   if (!state.progress_json().empty()) ParseJsonText(state.progress_json()).get_to(status.progress);
   status.progress.epochs_committed = state.epochs_committed();
-  status.max_sub_epochs_repeated = counters.GetMaxRepeatedSubEpochs(state);
-  status.training_bytes_sent = counters.GetBytesSent(state);
+  status.max_sub_epochs_repeated = state.max_sub_epochs_repeated();
+  status.training_bytes_sent = state.earlier_bytes_sent();
   status.seconds = GetPhaseSeconds(state, unix_ms);
   status.initialization_seconds = static_cast<double>(state.initialization_ms()) / 1e3;
   const auto& segments = state.placement().segments();
@@ -101,9 +100,21 @@ JobStatus DescribeRun(const RunState& state, const WorkerView& workers,
       .checkpoint_epoch = state.checkpoint().epoch_count(),
       .has_skipped_ingest =
           HasPlacedSegments(state) && state.restore().step() == proto::job::RestoreOrder::LOAD,
-      .stored_copy_count = CountStoredCopies(state.placement(), workers),
       .retained_train_seconds = static_cast<double>(GetRetainedTrainingMs(state, unix_ms)) / 1e3,
-      .workers = ListWorkerProgress(state.placement(), workers, pass, summary.grid_size)};
+      .suspension_count = state.suspension_count()};
+  return status;
+}
+
+JobStatus DescribeRun(const RunState& state, const WorkerView& workers,
+                      const AttemptCounters& counters, std::optional<uint32_t> pass,
+                      int64_t unix_ms) {
+  JobStatus status = DescribeStoredRun(state, unix_ms);
+  status.max_sub_epochs_repeated = counters.GetMaxRepeatedSubEpochs(state);
+  status.training_bytes_sent = counters.GetBytesSent(state);
+  AttemptStatus& attempt = status.attempt.value();
+  attempt.stored_copy_count = CountStoredCopies(state.placement(), workers);
+  attempt.workers = ListWorkerProgress(state.placement(), workers, pass,
+                                       status.dataset ? status.dataset->grid_size : 0);
   return status;
 }
 

@@ -27,6 +27,8 @@ class AttemptCounters {
   uint32_t repeated_sub_epochs_ = 0;
 };
 
+// Returns the status of a run that has no workers.
+JobStatus DescribeStoredRun(const RunState& state, int64_t unix_ms);
 // `pass` is the index of the newest released pass.
 JobStatus DescribeRun(const RunState& state, const WorkerView& workers,
                       const AttemptCounters& counters, std::optional<uint32_t> pass,

@@ -13,6 +13,7 @@
 #include "base/release_handle.h"
 #include "blob/blob_directory.h"
 #include "coordinator/records/transfer_request.h"
+#include "coordinator/scheduler/scheduler.h"
 #include "coordinator/transfer/ranking_plan.h"
 #include "io/factor_source.h"
 #include "model/stored_size.h"
@@ -49,13 +50,6 @@ struct TransferOutcome {
   std::string error;  // Empty on success.
   bool is_retryable = false;
   std::set<std::string> faulty_workers;  // The next attempt should omit them.
-};
-
-// How the running job restricts a transfer.
-struct JobMemoryUse {
-  bool holds_memory = false;
-  bool is_allocating = false;   // Its memory is growing, so a worker cannot measure what it leaves.
-  uint64_t transfer_bytes = 0;  // What a transfer may take on each worker meanwhile.
 };
 
 std::vector<const NodeRecord*> ListEligibleWorkers(const MembershipView& membership);

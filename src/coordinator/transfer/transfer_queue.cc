@@ -26,16 +26,17 @@ constexpr size_t kRetainedTransferCount = 2 * kFinishedJobCount;
 }  // namespace
 
 TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, Membership& membership,
-                             BlobDirectory& blobs, VersionCatalog& versions,
+                             BlobDirectory& blobs, VersionCatalog& versions, Scheduler& scheduler,
                              const KeyValueMap& snapshot)
     : loop_(loop),
       store_(store),
       membership_(membership),
       blobs_(blobs),
       versions_(versions),
+      scheduler_(scheduler),
       restorer_(loop, store, membership, blobs, versions, snapshot, [this] {
         CancelWorkerTasks();
-        on_memory_release_();
+        scheduler_.NotifyTransferEnd();
       }) {
   last_sequence_ = rollback_time_ms_ = CatalogIdentity::Read(snapshot).rollback_time_ms;
   LoadRecords(snapshot, kTransferPrefix, [this](const Json& record) {
@@ -72,11 +73,11 @@ TransferQueue::TransferQueue(EventLoop& loop, MetaStore& store, Membership& memb
     const auto result = ParseProto<proto::transfer::Result>(packet.header);
     if (result.task().kind() == proto::transfer::Task::CHECK) return checker_.HandleResult(result);
     if (TransferAttempt* restoration = restorer_.GetAttempt()) {
-      restoration->HandleResult(node, result, packet, get_job_memory_());
-      return restorer_.AdvanceAttempt(get_job_memory_());
+      restoration->HandleResult(node, result, packet, scheduler_.GetJobMemoryUse());
+      return restorer_.AdvanceAttempt(scheduler_.GetJobMemoryUse());
     }
     if (!attempt_) return;
-    attempt_->HandleResult(node, result, packet, get_job_memory_());
+    attempt_->HandleResult(node, result, packet, scheduler_.GetJobMemoryUse());
     if (result.task().kind() == proto::transfer::Task::PREPARE) {
       CheckResolvedLocation();
       ConfirmAttempt();
@@ -333,7 +334,7 @@ void TransferQueue::RunRestorerTick() {
   loop_.PostAfter(kRestorerTickInterval, scope_.Bind([this] { RunRestorerTick(); }));
   restorer_.DetectLosses(membership_.CountKnownNodes(NodeRole::kWorker));
   if (!attempt_) restorer_.ScheduleAttempt(/*has_waiting_transfer=*/!queue_.empty());
-  restorer_.AdvanceAttempt(get_job_memory_());
+  restorer_.AdvanceAttempt(scheduler_.GetJobMemoryUse());
 }
 
 void TransferQueue::RunTick() {
@@ -350,7 +351,7 @@ void TransferQueue::StartAttempt() {
     transfer.is_superseded = true;
     return FinishTransfer(transfer, kLostOutcomeError);
   }
-  if (transfer.request.top_k > 0 && get_job_memory_().is_allocating) return;
+  if (transfer.request.top_k > 0 && scheduler_.GetJobMemoryUse().is_allocating) return;
   std::optional<TransferModel> model;
   if (!transfer.request.is_import) {
     if (!versions_.RequestManifest(transfer.request.model, *transfer.version)) return;
@@ -398,7 +399,7 @@ void TransferQueue::ConfirmAttempt() {
 
 void TransferQueue::AdvanceAttempt() {
   if (!attempt_ || pending_confirmation_count_ > 0) return;
-  const std::optional<TransferOutcome> outcome = attempt_->Advance(get_job_memory_());
+  const std::optional<TransferOutcome> outcome = attempt_->Advance(scheduler_.GetJobMemoryUse());
   worker_memory_bytes_ = std::max(worker_memory_bytes_, attempt_->GetWorkerMemoryBytes());
   if (attempt_->AwaitsLargerWorker()) worker_memory_bytes_ = 0;
   if (!outcome) return PostponeStalledAttempt();
@@ -451,7 +452,7 @@ void TransferQueue::CancelWorkerTasks() {
 }
 
 void TransferQueue::ReleaseWorkerMemory() {
-  on_memory_release_();
+  scheduler_.NotifyTransferEnd();
   worker_memory_bytes_ = 0;
 }
 

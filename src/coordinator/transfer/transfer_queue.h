@@ -28,7 +28,7 @@ namespace dsgd {
 class TransferQueue {
  public:
   TransferQueue(EventLoop& loop, MetaStore& store, Membership& membership, BlobDirectory& blobs,
-                VersionCatalog& versions, const KeyValueMap& snapshot);
+                VersionCatalog& versions, Scheduler& scheduler, const KeyValueMap& snapshot);
   ~TransferQueue();
 
   // See LocationChecker. If `is_for_job`, the request is for the model's next version.
@@ -51,19 +51,6 @@ class TransferQueue {
   // The publication of a job is remembered while `is_job_known` returns true for its id.
   void SetJobFilter(std::function<bool(const std::string&)> is_job_known) {
     is_job_known_ = std::move(is_job_known);
-  }
-
-  // A top-k publication and a job share the workers' memory. So no job's attempt starts while this
-  // is true, and no such publication while a job is allocating.
-  bool IsPublishingTopK() const;
-  // Returns what a job's attempt that starts now must leave of each worker's memory limit.
-  uint64_t GetWorkerMemoryBytes() const;
-  void SetJobMemoryQuery(std::function<JobMemoryUse()> get_job_memory) {
-    get_job_memory_ = std::move(get_job_memory);
-  }
-  // `on_release` runs when a transfer ends or is postponed, before GetWorkerMemoryBytes becomes 0.
-  void SetMemoryReleaseHandler(std::function<void()> on_release) {
-    on_memory_release_ = std::move(on_release);
   }
 
   VersionRestorer& GetRestorer() { return restorer_; }
@@ -116,6 +103,8 @@ class TransferQueue {
   void MoveToEndOfQueue(Transfer& transfer);
   std::string DescribeLaterPublication(const Transfer& publication) const;
   TransferModel CreateModel(const TransferRequest& request, const ModelVersion* version) const;
+  bool IsPublishingTopK() const;
+  uint64_t GetWorkerMemoryBytes() const;
   void RecordCopy(const Transfer& transfer);
   void RunRestorerTick();
   void RunTick();
@@ -136,11 +125,12 @@ class TransferQueue {
   Membership& membership_;
   BlobDirectory& blobs_;
   VersionCatalog& versions_;
+  Scheduler& scheduler_;
+  const ReleaseHandle scheduler_registration_ = scheduler_.RegisterTransfers(
+      [this] { return TransferMemoryUse{IsPublishingTopK(), GetWorkerMemoryBytes()}; });
   LocationChecker checker_{loop_, membership_};
   VersionRestorer restorer_;
   std::function<bool(const std::string&)> is_job_known_;
-  std::function<JobMemoryUse()> get_job_memory_ = [] { return JobMemoryUse(); };
-  std::function<void()> on_memory_release_ = [] {};
   uint64_t worker_memory_bytes_ = 0;           // Of the first transfer, also between its attempts.
   std::map<std::string, Transfer> transfers_;  // By id.
   uint64_t rollback_time_ms_ = 0;              // As in CatalogIdentity.

@@ -131,12 +131,21 @@ void Replica::StartPass(const PassOrder& order) {
   }
 }
 
+// After the snapshot of a finished pass, the engine is still creating the lent segment.
+bool Replica::HasFinishedPassBefore(uint32_t index) const {
+  const std::optional<uint32_t> pass = ring_.GetPass();
+  return pass && index == *pass + 1 && reporter_.IsPassFinished() &&
+         (!LendsSegment(schedule_) || lent_);
+}
+
+void Replica::SaveRows(const PassOrder& order) {
+  if (!IsEngineBusy() && HasFinishedPassBefore(order.spec.index))
+    saver_->TryStartStep(order, engine_);
+}
+
 void Replica::FollowOrder(const PassOrder& order) {
   const std::optional<uint32_t> pass = ring_.GetPass();
-  const uint32_t index = order.spec.index;
-  if (pass && (!reporter_.IsPassFinished() || index != *pass + 1)) return;
-  // After the snapshot of a finished pass, the engine is still creating it.
-  if (LendsSegment(schedule_) && !lent_) return;
+  if (pass && !HasFinishedPassBefore(order.spec.index)) return;
   if (pass) ReleaseUnneededData(order.spec);
   if (pass && saver_->TryStartStep(order, engine_)) return;
   if (!order.spec.is_final) StartPass(order);

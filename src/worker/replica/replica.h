@@ -46,6 +46,9 @@ class Replica {
 
   // `order` is the newest pass, if any. No new block starts without `has_lease`.
   void Poll(const std::optional<PassOrder>& order, bool has_lease, PeerBatches& batches);
+  // Saves the rows at the start of `order` if the replica is there. Poll reports them.
+  void SaveRows(const PassOrder& order);
+  uint32_t GetSegment() const { return data_->segment; }
   // As in RingMember. It follows Poll.
   void SendAcknowledgements(PeerBatches& batches);
   RingMember& GetRing() { return ring_; }
@@ -63,6 +66,7 @@ class Replica {
   bool IsEngineBusy() const { return is_taking_snapshot_ || saver_->IsBusy(); }
 
   void ApplyUpdate(EngineUpdate update);
+  bool HasFinishedPassBefore(uint32_t index) const;
   void FollowOrder(const PassOrder& order);
   void StartPass(const PassOrder& order);
   void ReleaseUnneededData(const PassSpec& next);

@@ -189,6 +189,11 @@ void ReplicaHost::SetPass(PassOrder order) {
   RequestPoll();
 }
 
+void ReplicaHost::SetHeldPass(PassOrder order) {
+  held_order_ = std::move(order);
+  RequestPoll();
+}
+
 void ReplicaHost::Receive(PeerBatch batch) {
   const proto::job::PeerMessage& message = batch.message;
   if (message.generation() > placement_->generation()) {
@@ -462,6 +467,11 @@ void ReplicaHost::Poll() {
   const bool has_lease = context_.has_lease();
   const std::vector<Replica*> replicas = ListReplicas();
   for (Replica* replica : replicas) replica->Poll(order_, has_lease, batches);
+  for (Replica* replica : replicas) {
+    // The next job drops unwritten segments, and this one would then have to ingest again.
+    if (held_order_ && !context_.cache.IsWriting(replica->GetSegment()))
+      replica->SaveRows(*held_order_);
+  }
   visits_.Poll(placement_, order_, FindGrid(), replicas, has_lease);
   const bool acknowledges = std::ranges::any_of(
       replicas, [](Replica* replica) { return replica->GetRing().IsAcknowledgementDue(); });

@@ -47,6 +47,8 @@ class ReplicaHost {
   void AddIngestedSegments(const std::vector<std::shared_ptr<SegmentData>>& segments);
   // Ignores a pass that is not newer than the current one.
   void SetPass(PassOrder order);
+  // Makes the replicas save the rows at the start of the next pass, without starting it.
+  void SetHeldPass(PassOrder order);
   const std::optional<PassOrder>& GetPass() const { return order_; }
 
   // Takes a message of this attempt from any channel but Channel::kIngest. One from a newer
@@ -116,6 +118,7 @@ class ReplicaHost {
   std::map<uint32_t, std::shared_ptr<SegmentData>> ingested_;  // By segment.
   std::shared_ptr<const Placement> placement_;
   std::optional<PassOrder> order_;
+  std::optional<PassOrder> held_order_;
   std::map<uint32_t, Slot> slots_;
   std::optional<WaveRunner> waves_;  // Always set.
   std::deque<PeerBatch> early_batches_;

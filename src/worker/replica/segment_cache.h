@@ -19,6 +19,7 @@ class SegmentCache {
   virtual bool TryLoadSegment(uint32_t segment,
                               std::function<void(std::shared_ptr<SegmentData>)> on_loaded) = 0;
   virtual bool IsDurable(uint32_t segment) const = 0;
+  virtual bool IsWriting(uint32_t segment) const = 0;
 };
 
 }  // namespace dsgd

@@ -250,4 +250,8 @@ bool SegmentRestorer::IsDurable(uint32_t segment) const {
   return dataset_ && context_.segments.IsDurable(dataset_->id(), segment);
 }
 
+bool SegmentRestorer::IsWriting(uint32_t segment) const {
+  return dataset_ && context_.segments.HasSegment(dataset_->id(), segment) && !IsDurable(segment);
+}
+
 }  // namespace dsgd

@@ -44,6 +44,7 @@ class SegmentRestorer final : public SegmentCache {
   bool TryLoadSegment(uint32_t segment,
                       std::function<void(std::shared_ptr<SegmentData>)> on_loaded) override;
   bool IsDurable(uint32_t segment) const override;
+  bool IsWriting(uint32_t segment) const override;
 
  private:
   std::vector<proto::job::StoredDataset> ListUsableDatasets() const;

@@ -107,6 +107,8 @@ void WorkerRun::ReceiveCommand(const proto::job::Command& command, const Buffer&
     if (ingest_ && !placement_->segments().empty()) ingest_->SetDatasetId(command.dataset().id());
   } else if (command.kind() == proto::job::Command::START_PASS) {
     SetPass(body, command.is_checkpoint());
+  } else if (command.kind() == proto::job::Command::SAVE_PASS && host_) {
+    host_->SetHeldPass({PassSpec::Decode(body), body, /*is_checkpoint=*/true});
   } else if (command.kind() == proto::job::Command::END_INGEST) {
     ingest_.reset();
   } else if (command.kind() == proto::job::Command::SEND_PASS) {

@@ -68,7 +68,8 @@ void SegmentStore::StoreSegment(const proto::job::Dataset& dataset,
   if (options_.limit_bytes == 0 || entries_.contains(name)) return;
   DropEntries([&](const Entry& other) {
     return other.manifest.dataset().key() == dataset.key() &&
-           other.manifest.dataset().id() != dataset.id();
+           other.manifest.dataset().id() != dataset.id() &&
+           !suspended_ids_.contains(other.manifest.dataset().id());
   });
   SegmentManifest manifest;
   *manifest.mutable_dataset() = dataset;
@@ -202,7 +203,9 @@ void SegmentStore::LoadEntry(const std::string& name, const BufferCallback& deco
       }));
 }
 
-void SegmentStore::RetainDatasets(std::set<std::string> dataset_ids) {
+void SegmentStore::RetainDatasets(std::set<std::string> dataset_ids,
+                                  std::set<std::string> suspended_ids) {
+  suspended_ids_ = std::move(suspended_ids);
   DropEntries(
       [&](const Entry& entry) { return !dataset_ids.contains(entry.manifest.dataset().id()); });
   retained_ids_ = std::move(dataset_ids);
@@ -465,8 +468,9 @@ bool SegmentStore::DropOldestEntries(const std::string& kept_dataset_id, bool ar
   }
   use_times.erase(kept_dataset_id);
   if (use_times.empty()) return false;
-  const auto oldest =
-      std::ranges::min_element(use_times, {}, [](const auto& item) { return item.second; });
+  const auto oldest = std::ranges::min_element(use_times, {}, [this](const auto& item) {
+    return std::pair(suspended_ids_.contains(item.first), item.second);
+  });
   DropEntries([&](const Entry& entry) {
     return entry.IsSnapshot() == are_snapshots && entry.manifest.dataset().id() == oldest->first;
   });

@@ -68,8 +68,9 @@ class SegmentStore {
 
   RecordingPolicy& GetRecordingPolicy() { return recording_policy_; }
 
-  // Deletes the segments and snapshots of all other datasets.
-  void RetainDatasets(std::set<std::string> dataset_ids);
+  // Deletes the segments and snapshots of all other datasets. A suspended job resumes from each of
+  // `suspended_ids` even if its input has changed, so those are not replaced, and are evicted last.
+  void RetainDatasets(std::set<std::string> dataset_ids, std::set<std::string> suspended_ids = {});
 
   // Frees the memory of unwritten segments of other datasets, by dropping them.
   void CancelWrites(const std::string& kept_dataset_id = "");
@@ -131,6 +132,7 @@ class SegmentStore {
   std::set<std::string> pending_removals_;
   std::optional<std::set<std::string>> retained_ids_;  // Applied to the result of a scan.
   RecordingPolicy recording_policy_;
+  std::set<std::string> suspended_ids_;
   uint64_t eviction_count_;
   uint64_t expected_blob_bytes_ = 0;
   uint64_t loading_bytes_ = 0;

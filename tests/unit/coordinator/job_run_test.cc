@@ -29,14 +29,18 @@ TEST(JobRunTest, WaitingForAPublicationIsNotAStall) {
   while (placement.nodes_size() < 500) placement.add_nodes();
   state.set_summary_json(Json(DatasetSummary{.grid_size = 16, .user_count = 10}).dump());
   state.mutable_dataset()->set_id("dataset");
-  JobRun run({loop, loop, leader.store, leader.membership, leader.blobs, speeds}, {.job_id = "job"},
-             EncodeRunState(state), [](const JobRunResult& result) { FAIL() << result.error; });
+  Scheduler scheduler(loop, leader.membership);
   bool is_publishing = true;
-  run.SetPublicationCheck([&] { return is_publishing; });
+  const ReleaseHandle transfers =
+      scheduler.RegisterTransfers([&] { return TransferMemoryUse{is_publishing}; });
+  JobRun run({loop, loop, leader.store, leader.membership, leader.blobs, speeds}, scheduler,
+             {.job_id = "job"}, EncodeRunState(state),
+             [](const JobRunResult& result) { FAIL() << result.error; });
   cluster.simulator.RunFor(kProgressTimeout + 10s);
   EXPECT_EQ(run.GetStatus().waiting_reason, kTopKWaitingReason);
   is_publishing = false;
-  ASSERT_TRUE(cluster.simulator.RunUntil([&] { return run.IsAllocating(); }, 10s));
+  ASSERT_TRUE(
+      cluster.simulator.RunUntil([&] { return scheduler.GetJobMemoryUse().is_allocating; }, 10s));
   EXPECT_EQ(run.GetStatus().attempt.value().number, 1);
 }
 
