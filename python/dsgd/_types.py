@@ -74,6 +74,7 @@ class JobOptions(TrainingOptions, total=False):
 
     replicas: int
     audit_fraction: float
+    priority: int
     deadline: float
     checkpoint_interval: float
     force_ingest: bool
@@ -149,7 +150,7 @@ class JobStatus(TypedDict):
     """What `dsgd job status --json` prints."""
 
     job_id: str
-    state: Literal["queued", "ingesting", "training", "committing", "committed", "failed"]
+    state: Literal["queued", "suspended", "ingesting", "training", "committing", "committed", "failed"]
     error: str | None
     model: str | None
     version: int | None
@@ -176,6 +177,9 @@ class JobStatus(TypedDict):
     checks: NotRequired[list[GateCheck]]
     candidate: NotRequired[Candidate]
     waiting_reason: NotRequired[str]
+    priority: NotRequired[int]
+    queue_position: NotRequired[int]
+    suspension_count: NotRequired[int]
     skipped_ingest: NotRequired[bool]
     stored_segment_copies: NotRequired[int]
     publication: NotRequired[TransferStatus]

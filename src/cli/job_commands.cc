@@ -9,6 +9,7 @@
 #include "cli/text_format.h"
 #include "client/cluster_model.h"
 #include "client/dry_run.h"
+#include "coordinator/records/job_request.h"
 #include "io/location.h"
 #include "net/http_server.h"
 
@@ -154,6 +155,11 @@ void AddSubmitCommand(CLI::App& app) {
       ->check(CLI::Range(0.0, 1.0));
   job.add_option("--warm-start", arguments->warm_start,
                  "Align with NAME or NAME@VERSION; ratings also start from its rows");
+  AddRequestField<int32_t>(job, "--priority", "/priority",
+                           "Suspend a running job of lower priority at its next epoch; jobs of one "
+                           "model keep their order (default: 0)",
+                           request)
+      ->check(CLI::Range(-kMaxPriority, kMaxPriority));
   AddRequestField<double>(job, "--deadline", "/deadline_seconds",
                           "Fail the job this many seconds after submission", request);
   AddRequestField<double>(job, "--checkpoint-interval", "/checkpoint_interval_seconds",
@@ -222,8 +228,9 @@ void ListJobs(ApiClient& client, const Output& output) {
     row.update({{"error", row["publication"].at("error")},
                 {"publication", row["publication"].at("state")}});
   }
-  output.Print(jobs, FormatTable(rows, {"job_id", "state", "model", "version", "epochs_committed",
-                                        "validation", "publication", "error"}));
+  output.Print(
+      jobs, FormatTable(rows, {"job_id", "state", "model", "version", "priority", "queue_position",
+                               "epochs_committed", "validation", "publication", "error"}));
 }
 
 // The query itself succeeds whatever the job's state.
@@ -267,7 +274,7 @@ void AddJobCommands(CLI::App& app) {
   CLI::App& wait = AddJobCommand(group, "wait", "Wait until a job is committed or failed",
                                  BindArguments(ShowFinalStatus, format));
   AddProgressOption(wait, *format);
-  AddJobCommand(group, "cancel", "Fail a queued or running job", CancelJob);
+  AddJobCommand(group, "cancel", "Fail a queued, suspended or running job", CancelJob);
   AddJobCommand(group, "ledger", "Show what each committed epoch trained", ShowLedger);
 }
 

@@ -47,6 +47,8 @@ std::string DescribeJobProgress(const Json& status) {
       status.value("retained_train_seconds", GetNumber(status, "/seconds/train")) -
       GetNumber(status, "/initialization_seconds");
   std::string line = state;
+  if (const double position = GetNumber(status, "/queue_position"); position > 0)
+    line += fmt::format("  position {}", position);
   const double planned_passes = GetNumber(status, "/initialization_passes_planned");
   const double committed_passes = GetNumber(status, "/initialization_passes_committed");
   if (committed_passes < planned_passes) {
@@ -117,9 +119,10 @@ ProgressDisplay::~ProgressDisplay() {
 
 void ProgressDisplay::Update(const Json& status) {
   const std::string waiting_reason = status.value("waiting_reason", "");
-  const std::string step = fmt::format("{} {} {} {}", status.value("state", ""),
-                                       GetNumber(status, "/initialization_passes_committed"),
-                                       GetNumber(status, "/epochs_committed"), waiting_reason);
+  const std::string step =
+      fmt::format("{} {} {} {} {}", status.value("state", ""), GetNumber(status, "/queue_position"),
+                  GetNumber(status, "/initialization_passes_committed"),
+                  GetNumber(status, "/epochs_committed"), waiting_reason);
   std::string text;
   // A user who interrupts the wait needs the id to resume it.
   const bool is_for_people = format_ == ProgressFormat::kBar || format_ == ProgressFormat::kPlain;
@@ -161,6 +164,9 @@ bool PrintJobStatus(const Json& status, const Output& output) {
                           "digest", "rating_count", "grid_size", "epochs_committed", "best_epoch",
                           "validation", "catalog_coverage", "comparison", "seconds"}) {
     add_line(key, status.value(key, Json()));
+  }
+  for (const char* key : {"priority", "queue_position", "suspension_count"}) {
+    if (status.value(key, 0) != 0) add_line(key, status[key]);
   }
   for (const Json& check : status.value("checks", Json::array())) {
     add_line("check", fmt::format("{} {}: {}, threshold {}", FormatValue(check.at("name")),

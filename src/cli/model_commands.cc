@@ -41,11 +41,29 @@ void ListModels(ApiClient& client, const Output& output) {
   output.Print(models, FormatTable(models, {"name", "version", "digest"}));
 }
 
+// Leaves in each version's `options` those in which the versions differ.
+Json RemoveCommonOptions(Json versions) {
+  std::vector<Json*> option_sets;
+  for (Json& version : versions) {
+    if (version.contains("options")) option_sets.push_back(&version["options"]);
+  }
+  if (option_sets.empty()) return versions;
+  const Json first_options = *option_sets.front();
+  for (const auto& option : first_options.items()) {
+    const auto has_same_value = [&](const Json* options) {
+      return options->value(option.key(), Json()) == option.value();
+    };
+    if (!std::ranges::all_of(option_sets, has_same_value)) continue;
+    for (Json* options : option_sets) options->erase(option.key());
+  }
+  return versions;
+}
+
 void ListVersions(const ModelArguments& arguments, ApiClient& client, const Output& output) {
   const Json versions = client.Get(GetModelPath(arguments.name) + "/versions");
-  std::string text =
-      FormatTable(versions, {"version", "digest", "job_id", "committed_at", "availability",
-                             "rolled_back_to", "is_promoted", "validation"});
+  std::string text = FormatTable(RemoveCommonOptions(versions),
+                                 {"version", "digest", "job_id", "committed_at", "availability",
+                                  "rolled_back_to", "is_promoted", "validation", "options"});
   if (const auto job_id = FindCandidateJob(client, arguments.name))
     text +=
         "\n\nIt has a candidate; to commit it: " + FormatPromoteCommand(arguments.name, *job_id);
@@ -171,7 +189,9 @@ void AddModelCommands(CLI::App& app) {
     command.add_option("NAME", arguments->name, "Name of the model")->required();
     return command;
   };
-  add_command("versions", "List a model's versions, oldest first", ListVersions);
+  add_command("versions",
+              "List a model's versions, oldest first, with the options in which they differ",
+              ListVersions);
 
   CLI::App& rollback =
       add_command("rollback", "Commit an earlier version under a new number", RollBackModel);

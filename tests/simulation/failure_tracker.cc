@@ -85,8 +85,8 @@ void FailureTracker::Update() {
     std::erase_if(worker_failures_, [&](const auto& failure) { return failure.second <= now; });
     available_count_ = CountAvailableWorkers();
   }
-  if (!disk_failures_.empty() && is_idle && now > disk_failed_at_ + kMaxDetectionTime &&
-      AreVersionsReplicated()) {
+  if (!disk_failures_.empty() && is_idle && history_.suspended_states.empty() &&
+      now > disk_failed_at_ + kMaxDetectionTime && AreVersionsReplicated()) {
     disk_failures_.clear();
   }
 }

@@ -55,6 +55,11 @@ std::vector<Digest> Preemptions::ListNeededBlobs() const {
   std::vector<Digest> blobs;
   if (history_.state.has_checkpoint())
     blobs = ListCheckpointBlobs(history_.state.checkpoint(), /*includes_pass=*/true);
+  for (const auto& [job_id, state] : history_.suspended_states) {
+    if (!state.has_checkpoint()) continue;
+    std::ranges::copy(ListCheckpointBlobs(state.checkpoint(), /*includes_pass=*/true),
+                      std::back_inserter(blobs));
+  }
   std::ranges::copy(history_.ListLiveShards(), std::back_inserter(blobs));
   return blobs;
 }

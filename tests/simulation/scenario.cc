@@ -36,13 +36,14 @@ uint32_t DrawGridSize(Simulator& simulator, uint32_t worker_count) {
   return worker_count + simulator.DrawInteger(16);
 }
 
-void AddJob(Simulator& simulator, uint64_t seed, Scenario& scenario) {
+void AddJob(Simulator& simulator, uint64_t seed, Scenario& scenario,
+            double same_model_probability = 0.6) {
   const size_t index = scenario.jobs.size();
   JobPlan& job = scenario.jobs.emplace_back();
   JobRequest& request = job.request;
   TrainingOptions& options = request.options;
   request.request_id = fmt::format("request-{}", index);
-  if (index > 0 && simulator.DrawBool(0.6)) {
+  if (index > 0 && simulator.DrawBool(same_model_probability)) {
     request.model = scenario.jobs[index - 1].request.model;
     options = scenario.jobs[index - 1].request.options;
     if (simulator.DrawBool(0.6)) request.warm_start = {.model = request.model};
@@ -95,6 +96,24 @@ void AddJob(Simulator& simulator, uint64_t seed, Scenario& scenario) {
   job.submit_delay = simulator.DrawDuration(index * 1s + 500ms);
   job.submitter_count = 1 + simulator.DrawInteger(3);
   if (simulator.DrawBool(0.1)) job.cancel_delay = simulator.DrawDuration(1500ms);
+}
+
+// Later jobs tend to have higher priorities, and to arrive while an earlier one trains.
+void AddPrioritizedJobs(Simulator& simulator, uint64_t seed, Scenario& scenario) {
+  const size_t job_count =
+      scenario.worker_count == kRelayWorkerCount ? 2 : 3 + simulator.DrawInteger(3);
+  while (scenario.jobs.size() < job_count)
+    AddJob(simulator, seed, scenario, /*same_model_probability=*/0.2);
+  Duration submit_delay{};
+  for (int32_t index = 0; JobPlan& job : scenario.jobs) {
+    job.request.priority = static_cast<int32_t>(simulator.DrawInteger(3)) - 2 + index++ / 2;
+    if (scenario.worker_count < kRelayWorkerCount)
+      *job.request.options.epochs += simulator.DrawInteger(8);
+    job.submit_delay = submit_delay;
+    submit_delay +=
+        simulator.DrawDuration(DrawElement(simulator, std::array<Duration, 3>{300ms, 2s, 6s}));
+    if (job.cancel_delay) *job.cancel_delay *= 3;
+  }
 }
 
 Trigger DrawTrigger(Simulator& simulator) {
@@ -150,6 +169,8 @@ std::vector<double> DrawCpuCounts(uint64_t seed) {
 }  // namespace
 
 Scenario Scenario::Draw(Simulator& simulator, uint64_t seed) {
+  const bool has_priorities = seed >= kFirstPrioritySeed;
+  seed %= kFirstPrioritySeed;
   Scenario scenario;
   scenario.meta_count = simulator.DrawBool(0.5) ? 5 : 3;
   scenario.worker_count =
@@ -166,6 +187,7 @@ Scenario Scenario::Draw(Simulator& simulator, uint64_t seed) {
   for (uint64_t count = 1 + simulator.DrawInteger(max_job_count); count > 0; --count) {
     AddJob(simulator, seed, scenario);
   }
+  if (has_priorities) AddPrioritizedJobs(simulator, seed, scenario);
   AddFaults(simulator, seed, scenario);
   const uint64_t job_seed = scenario.jobs.front().request.options.seed;
   scenario.cpu_counts = DrawCpuCounts(job_seed);

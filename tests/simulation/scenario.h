@@ -88,6 +88,8 @@ inline constexpr uint64_t kFirstLinkFaultSeed = 100'000;
 inline constexpr uint64_t kFirstPreemptionSeed = 200'000;
 // From this seed on, every job trains plays, and some clusters are larger.
 inline constexpr uint64_t kFirstPlaysSeed = 300'000;
+// From this seed on, there are more jobs, with priorities. The ranges above repeat after it.
+inline constexpr uint64_t kFirstPrioritySeed = 1'000'000;
 
 struct FaultPlan {
   FaultKind kind;

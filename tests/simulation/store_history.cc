@@ -32,18 +32,56 @@ void CountRestorePaths(const proto::run::RunState& previous, const proto::run::R
   }
 }
 
+void ApplySuspension(StoreHistory& history, const std::string& job_id, StoreChange& change,
+                     SimulationRecord& record) {
+  const proto::run::RunState& state = history.suspended_states[job_id] =
+      std::exchange(history.state, {});
+  const proto::run::RunState& previous =
+      change.state_before_suspension.emplace(std::exchange(change.previous_state, {}).value());
+  history.running_job_id.clear();
+  record.Require(GetPhase(previous) != RunPhase::kCommitting, "{} is suspended in its commit",
+                 job_id);
+  record.Require(
+      state.checkpoint().SerializeAsString() == previous.checkpoint().SerializeAsString() &&
+          (IsBeforeTraining(previous) || state.checkpoint().pass() == previous.next_pass()),
+      "P4: {} is suspended after epoch {} with the checkpoint of epoch {}", job_id,
+      previous.epochs_committed(), state.checkpoint().epoch_count());
+  if (!IsBeforeTraining(previous)) {
+    record.CountPath("suspension between epochs");
+  } else {
+    record.CountPath(HasTrained(previous) ? "suspension while resuming"
+                                          : "suspension before training");
+  }
+}
+
+// Priorities do not change the order of a model's versions.
+void CheckJobOrder(const StoreHistory& history, const StoredJob& job, SimulationRecord& record) {
+  for (const auto& [other_id, other] : history.jobs) {
+    record.Require(other.sequence >= job.sequence || !other.final_status.is_null() ||
+                       other.request.at("model") != job.request.at("model"),
+                   "P2: a later job of its model runs before the end of {}", other_id);
+  }
+}
+
 void ApplyRunState(StoreHistory& history, const MetaWrite& write, StoreChange& change,
                    SimulationRecord& record) {
   const std::string job_id = write.key.substr(GetRunKey("").size());
+  const auto suspended = history.suspended_states.extract(job_id);
   if (!write.value) {
     if (job_id != history.running_job_id) return;
     history.running_job_id.clear();
     return history.state.Clear();
   }
   record.Require(history.jobs[job_id].final_status.is_null(), "P1: {} runs after its end", job_id);
+  record.Require(history.running_job_id.empty() || history.running_job_id == job_id,
+                 "P3: {} runs beside {}", job_id, history.running_job_id);
+  CheckJobOrder(history, history.jobs[job_id], record);
   history.running_job_id = job_id;
+  if (suspended) history.state = suspended.mapped();
   change.previous_state =
       std::exchange(history.state, ParseProto<proto::run::RunState>(*write.value));
+  if (history.state.suspension_count() > change.previous_state->suspension_count())
+    return ApplySuspension(history, job_id, change, record);
   CountRestorePaths(*change.previous_state, history.state, record);
   if (history.state.phase() == proto::run::RunState::WAITING ||
       history.state.placement().generation() == 0)
@@ -186,6 +224,7 @@ StoreChange StoreHistory::Apply(const std::vector<MetaWrite>& writes, Simulation
     } else if (write.value && write.key.starts_with("catalog/queue/")) {
       const Json json = Json::parse(*write.value);
       jobs[json.at("job_id")].request = json.at("request");
+      jobs[json.at("job_id")].sequence = json.at("sequence");
     } else if (write.value && write.key.starts_with("catalog/finished/")) {
       const Json status = Json::parse(*write.value).at("status");
       Json& final_status = jobs[status.at("job_id")].final_status;

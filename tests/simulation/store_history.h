@@ -37,6 +37,7 @@ struct StoredCandidate {
 
 struct StoredJob {
   Json request;
+  uint64_t sequence = 0;
   Json final_status;  // Null until the job has finished.
   std::map<uint32_t, RunOrder> attempts;
 };
@@ -44,6 +45,8 @@ struct StoredJob {
 // What one transaction changed.
 struct StoreChange {
   std::optional<proto::run::RunState> previous_state;  // Set if the run's state was written.
+  // Set instead if the run was suspended: its last state before that.
+  std::optional<proto::run::RunState> state_before_suspension;
   std::optional<proto::run::EpochRecord> epoch;
   const StoredVersion* version = nullptr;  // The version or the candidate of the finished job.
   const StoredVersion* promoted_version = nullptr;
@@ -60,6 +63,7 @@ struct StoreHistory {
 
   std::string running_job_id;
   proto::run::RunState state;  // Of the running job; empty without one.
+  std::map<std::string, proto::run::RunState> suspended_states;  // By job id.
   std::map<std::pair<RunOrder, uint64_t>, Placement> placements;
   std::map<std::string, StoredJob> jobs;
   std::map<VersionId, StoredVersion> versions;

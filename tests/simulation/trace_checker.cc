@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/proto.h"
+#include "coordinator/run/run_state.h"
 #include "engine/grid.h"
 #include "protocol/payload_stream.h"
 #include "worker/replica/peer_batch.h"
@@ -305,7 +306,9 @@ void TraceChecker::ObserveCommand(const Packet& packet) {
     visits_.ObserveCut(GetRunOrder(command.run()), ParseProto<proto::visit::ColumnInventory>(
                                                        packet.attachments.at(0).AsText()));
   }
-  if (command.kind() != proto::job::Command::START_PASS) return;
+  const bool is_held = command.kind() == proto::job::Command::SAVE_PASS;
+  if (is_held) faults_.Signal(Trigger::kCheckpoint, "");
+  if (command.kind() != proto::job::Command::START_PASS && !is_held) return;
   PassSpec pass = PassSpec::Decode(packet.attachments.at(0));
   auto& passes = runs_[GetRunOrder(command.run())].passes;
   const Json& request = history_.jobs.at(runs_[GetRunOrder(command.run())].job_id).request;
@@ -515,6 +518,12 @@ void TraceChecker::ObserveChange(const StoreChange& change) {
         continue;
       bounds.min = std::max<uint64_t>(bounds.min, owner.known_repeated_sub_epochs);
     }
+  }
+  if (const auto& last = change.state_before_suspension; last && !IsBeforeTraining(*last)) {
+    const uint64_t kept_count = uint64_t{last->epochs_committed()} * ParseSummary(*last).grid_size;
+    record_.Require(runs_[GetRunOrder(last->run())].started_sub_epochs <= kept_count,
+                    "P4: a suspension after epoch {} discards trained blocks",
+                    last->epochs_committed());
   }
   if (!change.previous_state) return;
   const RunState& previous = *change.previous_state;

@@ -17,6 +17,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(KnownItems, segment_blobs,
 
 ModelMetadata ModelVersion::ParseMetadata() const { return ParseJsonText(metadata_text); }
 
+Json ModelVersion::ReadOptions() const {
+  Json metadata = Json::parse(metadata_text, nullptr, /*allow_exceptions=*/false);
+  if (!metadata.is_object() || !metadata["options"].is_object()) return Json::object();
+  Json options = std::move(metadata["options"]);
+  if (metadata["input"].is_object()) options.update(metadata["input"]);
+  options["is_warm_start"] = metadata["is_warm_start"];
+  return options;
+}
+
 Json ModelVersion::Describe() const {
   Json description = {{"version", number},
                       {"digest", digest},

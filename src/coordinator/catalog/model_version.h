@@ -17,6 +17,8 @@ struct ModelVersion {
   // Returns the entry of `dsgd model versions`.
   Json Describe() const;
   ModelMetadata ParseMetadata() const;
+  // Returns its training and time options as one object.
+  Json ReadOptions() const;
   // Returns the shards and the blobs of the known items.
   std::vector<Digest> ListBlobs() const;
 

@@ -391,7 +391,12 @@ Json VersionCatalog::ListModels() const {
 Json VersionCatalog::ListVersions(const std::string& model) const {
   GetVersion(model, std::nullopt);  // Throws if the model has no version.
   RequireDescriptions(model);
-  return ListKnownVersions(model, SIZE_MAX);
+  Json versions = ListKnownVersions(model, SIZE_MAX);
+  for (Json& version : versions) {
+    const std::string& text = models_.at(model).at(version.at("version")).options_text;
+    if (!text.empty()) version["options"] = Json::parse(text);
+  }
+  return versions;
 }
 
 Json VersionCatalog::ListKnownVersions(const std::string& model, size_t max_count) const {
@@ -503,6 +508,7 @@ const ModelVersion& VersionCatalog::InsertVersion(ModelVersion version) {
   last_numbers_[version.model] = std::max(last_numbers_[version.model], version.number);
   Entry& entry = versions[version.number];
   entry.reference = blobs_.AddVersionReference(version.ListBlobs(), version.committed_at_ms);
+  entry.options_text = version.ReadOptions().dump();
   entry.version = std::move(version);
   return entry.version;
 }

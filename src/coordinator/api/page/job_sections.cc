@@ -40,7 +40,8 @@ double CountTrainedEpochs(const JobView& job) {
 // model's previous job.
 std::optional<double> EstimateRemainingSeconds(const JobView& job,
                                                const std::vector<JobView>& jobs) {
-  if (job.state == JobState::kQueued || job.waiting_reason) return std::nullopt;
+  if (job.state == JobState::kQueued || job.state == JobState::kSuspended || job.waiting_reason)
+    return std::nullopt;
   auto newest_first = jobs | std::views::reverse;
   const auto previous = std::ranges::find_if(newest_first, [&](const JobView& other) {
     return other.model == job.model && other.state == JobState::kCommitted;
@@ -97,6 +98,8 @@ std::string RenderJobFacts(const JobView& job, const std::vector<JobView>& jobs)
   } else {
     add_fact("finish", "Expected finish", "not known yet");
   }
+  if (job.priority != 0) add_fact("priority", "Priority", std::to_string(job.priority));
+  if (job.queue_position > 0) add_fact("position", "Position", EscapeHtml(job.queue_position));
   add_fact("queue", "In queue", FormatDuration(GetQueueSeconds(job)));
   add_fact("ingest", "Ingest", FormatDuration(job.seconds.ingest));
   add_fact("train", "Training", FormatDuration(job.seconds.train));
@@ -164,11 +167,17 @@ std::string RenderJobResult(const JobView& job) {
   return RenderMetrics(job.progress.validation);
 }
 
+std::string RenderPosition(const JobView& job) {
+  if (!job.queue_position) return "";
+  const std::string position = job.queue_position == 0 ? "running" : EscapeHtml(job.queue_position);
+  return job.priority == 0 ? position : fmt::format("{}, priority {}", position, job.priority);
+}
+
 HtmlRow CreateJobRow(const JobView& job) {
   return {
       EscapeHtml(job.job_id),
       {RenderQueryLink("job", job.job_id), RenderQueryLink("model", job.model),
-       RenderState(GetJobStateName(job.state)),
+       RenderState(GetJobStateName(job.state)), RenderPosition(job),
        job.candidate_state.empty() ? EscapeHtml(job.version) : "candidate " + RenderCandidate(job),
        RenderTimeAfterSubmission(job, 0),
        job.HasEnded() ? RenderTimeAfterSubmission(job, job.seconds.total) : "",
@@ -232,8 +241,8 @@ std::string RenderJobs(const std::vector<JobView>& jobs, const std::string& mode
     links += render_page_link("older-jobs", page + 1, "Older jobs");
   }
   const std::string table = RenderTable("jobs",
-                                        {"Job", "Model", "State", "Version", "Submitted",
-                                         "Finished", "In queue", "Duration", "Result"},
+                                        {"Job", "Model", "State", "Position", "Version",
+                                         "Submitted", "Finished", "In queue", "Duration", "Result"},
                                         rows);
   return RenderSection("jobs", fmt::format("Jobs ({})", job_count),
                        table + RenderParagraph("", links));
