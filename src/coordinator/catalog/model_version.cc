@@ -23,6 +23,8 @@ Json ModelVersion::ReadOptions() const {
   Json options = std::move(metadata["options"]);
   if (metadata["input"].is_object()) options.update(metadata["input"]);
   options["is_warm_start"] = metadata["is_warm_start"];
+  for (auto option = options.begin(); option != options.end();)
+    option = option->is_null() ? options.erase(option) : std::next(option);
   return options;
 }
 
@@ -33,6 +35,7 @@ Json ModelVersion::Describe() const {
                       {"committed_at", FormatTimestamp(committed_at_ms)},
                       {"committed_at_ms", committed_at_ms},
                       {"validation", validation}};
+  if (!options_text.empty()) description["options"] = Json::parse(options_text);
   if (rolled_back_to) description["rolled_back_to"] = *rolled_back_to;
   if (is_promoted) description["is_promoted"] = true;
   return description;
@@ -53,6 +56,7 @@ Json ModelVersion::ToSummary() const {
           {"digest", digest},
           {"job_id", job_id},
           {"validation", validation},
+          {"options", ReadOptions().dump()},
           {"imported_shard_digest", imported_shard_digest},
           {"dataset_id", dataset_id},
           {"committed_at_ms", committed_at_ms},
@@ -64,6 +68,7 @@ Json ModelVersion::ToSummary() const {
 
 Json ModelVersion::ToManifest() const {
   Json record = ToSummary();
+  record.erase("options");
   record.update({{"metadata", metadata_text}, {"known_items", known_items}, {"shards", shards}});
   return record;
 }
@@ -74,6 +79,7 @@ ModelVersion ModelVersion::FromSummary(const Json& record) {
           .digest = record.at("digest"),
           .job_id = record.at("job_id"),
           .validation = record.at("validation"),
+          .options_text = record.value("options", ""),
           .imported_shard_digest = ReadNullable<std::string>(record, "imported_shard_digest"),
           .committed_at_ms = record.at("committed_at_ms"),
           .first_retained_number = record.at("first_retained_version"),

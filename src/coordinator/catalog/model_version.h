@@ -34,6 +34,8 @@ struct ModelVersion {
   std::string job_id;
   Metrics validation;
   std::string metadata_text;  // model.json, as the release that committed the version wrote it.
+  // The encoded ReadOptions, which the catalog sets. Summaries up to release 0.5.0 lack it.
+  std::string options_text;
   std::vector<Digest> shards;
   // After an import or ReplaceShards: ComputeModelDigest(shards), which otherwise is `digest`.
   std::optional<std::string> imported_shard_digest;

@@ -391,12 +391,7 @@ Json VersionCatalog::ListModels() const {
 Json VersionCatalog::ListVersions(const std::string& model) const {
   GetVersion(model, std::nullopt);  // Throws if the model has no version.
   RequireDescriptions(model);
-  Json versions = ListKnownVersions(model, SIZE_MAX);
-  for (Json& version : versions) {
-    const std::string& text = models_.at(model).at(version.at("version")).options_text;
-    if (!text.empty()) version["options"] = Json::parse(text);
-  }
-  return versions;
+  return ListKnownVersions(model, SIZE_MAX);
 }
 
 Json VersionCatalog::ListKnownVersions(const std::string& model, size_t max_count) const {
@@ -485,9 +480,11 @@ void VersionCatalog::LoadDeletions(const Json& record) {
 
 // A damaged shard list leaves intact shards unreferenced, and they cannot be told from garbage.
 void VersionCatalog::LoadVersion(const Json& record) {
-  const ModelVersion& version = InsertVersion(ModelVersion::FromManifest(record));
-  if (!models_.at(version.model).at(version.number).has_summary)
-    missing_summaries_.push_back(EncodeSummary(version));
+  ModelVersion loaded = ModelVersion::FromManifest(record);
+  const bool has_current_summary =
+      !models_[loaded.model][loaded.number].version.options_text.empty();
+  const ModelVersion& version = InsertVersion(std::move(loaded));
+  if (!has_current_summary) missing_summaries_.push_back(EncodeSummary(version));
   if (ComputeModelDigest(version.shards).ToHex() ==
       version.imported_shard_digest.value_or(version.digest)) {
     return;
@@ -508,7 +505,7 @@ const ModelVersion& VersionCatalog::InsertVersion(ModelVersion version) {
   last_numbers_[version.model] = std::max(last_numbers_[version.model], version.number);
   Entry& entry = versions[version.number];
   entry.reference = blobs_.AddVersionReference(version.ListBlobs(), version.committed_at_ms);
-  entry.options_text = version.ReadOptions().dump();
+  version.options_text = version.ReadOptions().dump();
   entry.version = std::move(version);
   return entry.version;
 }

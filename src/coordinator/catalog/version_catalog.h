@@ -127,7 +127,7 @@ class VersionCatalog {
 
   Json ListModels() const;
   Json ListVersions(const std::string& model) const;
-  // As ListVersions without `options`, for the newest `max_count` versions. One without a summary
+  // As ListVersions, for the newest `max_count` versions. One without a summary
   // whose manifest is unread has only its number.
   Json ListKnownVersions(const std::string& model, size_t max_count) const;
   Json DescribeManifest(const ModelVersion& version) const;
@@ -139,9 +139,8 @@ class VersionCatalog {
     bool IsDescribed() const { return has_summary || reference; }
 
     ModelVersion version;
-    std::string options_text;  // The encoded ModelVersion::ReadOptions, once the manifest is read.
-    bool has_summary = false;  // Releases before 0.4.0 stored none.
-    ReleaseHandle reference;   // Null until the manifest is read.
+    bool has_summary = false;           // Releases before 0.4.0 stored none.
+    ReleaseHandle reference;            // Null until the manifest is read.
     ReleaseHandle deletion_suspension;  // Set if the stored shard list is damaged.
   };
 
