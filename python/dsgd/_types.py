@@ -150,7 +150,9 @@ class JobStatus(TypedDict):
     """What `dsgd job status --json` prints."""
 
     job_id: str
-    state: Literal["queued", "suspended", "ingesting", "training", "committing", "committed", "failed"]
+    state: Literal[
+        "queued", "suspended", "ingesting", "training", "committing", "committed", "failed"
+    ]
     error: str | None
     model: str | None
     version: int | None

@@ -5,7 +5,18 @@ from pathlib import Path
 
 COORDINATOR_DIRECTORY = Path(__file__).parents[2] / "src" / "coordinator"
 # A layer includes only itself and earlier layers. "." has the files outside any subdirectory.
-LAYERS = ["records", "membership", "catalog", "run", "health", "scheduler", "transfer", "jobs", ".", "api"]
+LAYERS = [
+    "records",
+    "membership",
+    "catalog",
+    "run",
+    "health",
+    "scheduler",
+    "transfer",
+    "jobs",
+    ".",
+    "api",
+]
 
 
 def get_layer_index(relative_path: Path) -> int:
