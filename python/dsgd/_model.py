@@ -217,6 +217,7 @@ class Model:
         output: Location,
         *,
         with_ratings: Ratings | None = None,
+        exclude_user_file: Location | None = None,
         event_weight: float | None = None,
         overwrite: bool = False,
         threads: int | None = None,
@@ -228,6 +229,7 @@ class Model:
             own_options = {
                 "output": output,
                 "with_ratings": staged.add_input(with_ratings),
+                "exclude_user_file": exclude_user_file,
                 "event_weight": event_weight,
                 "overwrite": overwrite,
                 "threads": threads,

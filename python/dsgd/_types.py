@@ -52,6 +52,7 @@ class SplitOptions(InputOptions, total=False):
 class TrainingOptions(SplitOptions, total=False):
     """Options of both local and cluster training."""
 
+    exclude_user_file: Location
     objective: Literal["ratings", "plays"]
     rank: int
     epochs: int

@@ -182,8 +182,9 @@ bool PrintJobStatus(const Json& status, const Output& output) {
     if (days.empty()) continue;
     text += fmt::format("{:18}{}{}\n", key, omitted_count > 0 ? "... " : "", FormatValue(days));
   }
-  for (const char* key : {"duplicate_count", "dislike_count", "skipped_row_count",
-                          "unknown_validation_count", "overlapping_validation_pair_count"}) {
+  for (const char* key :
+       {"duplicate_count", "excluded_user_count", "dislike_count", "skipped_row_count",
+        "unknown_validation_count", "overlapping_validation_pair_count"}) {
     if (const double count = GetNumber(status, (std::string("/dataset/") + key).c_str());
         count > 0) {
       text += fmt::format("{:17} {:.0f}\n", key, count);

@@ -256,13 +256,23 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   }
 
   void LoadSnapshots() {
-    callbacks_.load_snapshots(Bind([this](std::vector<std::vector<Buffer>> snapshots) {
+    const auto offer = Bind([this](std::vector<std::vector<Buffer>> snapshots) {
       try {
         if (!listing_version_) offer_ = pipeline_->GetCache().OfferSnapshots(std::move(snapshots));
       } catch (...) {
         error_ = GetCurrentError();
       }
-    }));
+    });
+    if (!spec_.source->HasExcludedUsers()) return callbacks_.load_snapshots(offer);
+    // The offer depends on them. The second task ends once the first has read them.
+    const auto read_users = [](Pipeline& pipeline, const Outbox&) { pipeline.ReadExcludedUsers(); };
+    StartTask(reading_, read_users);
+    callbacks_.load_snapshots(
+        Bind([this, offer, read_users](std::vector<std::vector<Buffer>> snapshots) {
+          if (listing_version_) return;
+          StartTask(reading_, read_users,
+                    [offer, snapshots = std::move(snapshots)] { offer(snapshots); });
+        }));
   }
 
   void RequestSplits(bool lists_held_splits) {

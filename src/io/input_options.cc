@@ -44,6 +44,7 @@ void VisitFields(Options& options, Visitor visit) {
   visit("literal_ids", options.has_literal_ids);
   visit("max_skipped_rows", options.max_skipped_rows);
   visit("user_groups", options.user_groups);
+  visit("exclude_user_file", options.exclude_user_file);
   visit("with_ratings", options.ratings.inputs);
   visit("neutral_rating", options.ratings.neutral_rating);
   visit("ratings_user_column", options.ratings.user_column);
@@ -125,6 +126,7 @@ void ValidateInputOptions(const InputOptions& options) {
   ParseHalfLife(options);
   if (options.separator) ValidateSeparator(GetSeparator(options));
   ValidateRatingsInput(options);
+  if (options.exclude_user_file) ValidateLocation(*options.exclude_user_file);
   for (const std::string& input : options.user_groups) {
     if (IsSyntheticInput(input)) {
       ValidateSyntheticInput(input, GetUserGroupOptions(options));
@@ -219,6 +221,7 @@ std::map<std::string, std::string> DescribeTimeOptions(const InputOptions& optio
 
 void MakeInputPathsAbsolute(InputOptions& options) {
   ValidateInputOptions(options);
+  if (auto& file = options.exclude_user_file) file = MakeAbsoluteLocation(*file);
   for (auto* inputs : {&options.inputs, &options.validation_inputs, &options.ratings.inputs,
                        &options.user_groups}) {
     for (std::string& input : *inputs) {

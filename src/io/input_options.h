@@ -71,6 +71,8 @@ struct InputOptions {
   RatingsInput ratings;
   // Tables with the columns user_id and group (model/user_groups.h).
   std::vector<std::string> user_groups;
+  // A file of users (io/id_list.h) whose rows ingest drops, in every input.
+  std::optional<std::string> exclude_user_file;
 
   bool HasValidationRows() const { return !validation_inputs.empty() || validation_after; }
 };

@@ -23,6 +23,7 @@ std::string DescribeReadOptions(InputOptions options, Objective objective) {
   for (auto* time : {&options.since, &options.until, &options.validation_after, &options.half_life})
     time->reset();
   options.min_user_pairs = options.min_item_pairs = 0;
+  options.exclude_user_file.reset();
   options.ratings = {.neutral_rating = options.ratings.neutral_rating};
   return Json::array({options, options.is_value_optional, static_cast<int>(objective)})
       .dump(-1, ' ', false, Json::error_handler_t::replace);

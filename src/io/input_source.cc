@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/proto.h"
 #include "io/arrow_library.h"
+#include "io/id_list.h"
 #include "io/input_partitions.h"
 #include "io/synthetic/synthetic_source.h"
 #include "model/objectives/objective.h"
@@ -111,6 +112,13 @@ class CombinedSource : public InputSource {
                                  !ParseSyntheticSpec(options.inputs[0], spec_.objective).HasDays();
     if (!options.ratings.inputs.empty()) AddRatingSplits(listing);
     if (!options.user_groups.empty()) AddGroupSplits(listing);
+    if (HasExcludedUsers()) {
+      listing.has_distinct_pairs = false;
+      listing.excluded_user_digest = VisitExcludedUsers([](IdView) {});
+      listing.fingerprint =
+          Digest::Compute(listing.fingerprint + std::to_string(listing.excluded_user_digest))
+              .ToHex();
+    }
     AssignPartitions(options, spec_.objective, listing);
     return listing;
   }
@@ -128,6 +136,13 @@ class CombinedSource : public InputSource {
       });
     });
     return summary;
+  }
+
+  bool HasExcludedUsers() const override { return spec_.options.exclude_user_file.has_value(); }
+
+  uint64_t VisitExcludedUsers(const std::function<void(IdView)>& visit) const override {
+    const std::optional<std::string>& file = spec_.options.exclude_user_file;
+    return file ? VisitUserList(*file, spec_.roots, visit) : 0;
   }
 
   ReleaseHandle CountSteps(std::atomic<uint64_t>& step_count) const override {

@@ -90,6 +90,7 @@ struct InputListing {
   bool has_distinct_pairs = false;
   bool has_validation_time = false;  // InputOptions::validation_after is set.
   PairRules pair_rules;
+  uint64_t excluded_user_digest = 0;     // From VisitExcludedUsers. The fingerprint covers it.
   std::vector<std::string> warnings;     // Signs that the input may not mean what was read.
   std::vector<std::string> csv_layouts;  // Private to the source.
 };
@@ -123,6 +124,13 @@ class InputSource {
   // `consume` pass through.
   virtual SplitSummary ReadSplit(const InputSplit& split,
                                  const std::function<void(const RatingBatch&)>& consume) const = 0;
+
+  // Whether there is an InputOptions::exclude_user_file. ReadSplit does not apply it.
+  virtual bool HasExcludedUsers() const { return false; }
+  // Reads that file as VisitUserList does. Returns 0 without one.
+  virtual uint64_t VisitExcludedUsers(const std::function<void(IdView)>& /*visit*/) const {
+    return 0;
+  }
 
   // While the calling thread holds the result, its calls of the methods above increment
   // `step_count` for each listing page, read or decoded batch that completes.

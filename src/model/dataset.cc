@@ -25,7 +25,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RefitSummary, new_user_count, new_item_count,
       has_rating_weights, rows_per_day, ratings_per_day, user_text_bytes, item_text_bytes, \
       small_value_count, has_validation_time, clipped_validation_count, pair_sample
 
-#define DSGD_NULLABLE_SUMMARY_FIELDS refit, first_validation_time, last_row_time
+#define DSGD_NULLABLE_SUMMARY_FIELDS \
+  excluded_user_count, refit, first_validation_time, last_row_time
 
 void to_json(Json& json, const DatasetSummary& summary) {
 #define DSGD_WRITE_FIELD(field) json[#field] = summary.field;

@@ -48,6 +48,9 @@ struct DatasetSummary {
   uint64_t validation_count = 0;
   uint64_t unknown_validation_count = 0;           // Dropped: the user or the item has no row.
   uint64_t overlapping_validation_pair_count = 0;  // Dropped: also a training pair.
+  // With InputOptions::exclude_user_file: its users that have a row. The counts of rows include
+  // those.
+  std::optional<uint64_t> excluded_user_count;
   uint64_t user_count = 0;
   uint64_t item_count = 0;
   uint32_t head_item_count = 0;     // 0 unless the dataset has a core (model/core/core_sample.h).

@@ -55,6 +55,16 @@ class ReadMonitor::MonitoredSource final : public InputSource {
     });
   }
 
+  bool HasExcludedUsers() const override { return source_->HasExcludedUsers(); }
+
+  uint64_t VisitExcludedUsers(const std::function<void(IdView)>& visit) const override {
+    const std::shared_ptr<Call> call = registry_->StartCall(generation_);
+    return source_->VisitExcludedUsers([&](IdView user) {
+      visit(user);
+      ++call->step_count;
+    });
+  }
+
  private:
   const std::shared_ptr<const InputSource> source_;
   const std::shared_ptr<Registry> registry_;

@@ -105,6 +105,27 @@ def test_nights_reuse_the_days_of_other_windows_and_options(run_night, tmp_path,
     assert run_night(*job, *select_window(4), "--seed=5") == 0
 
 
+def write_user_list(path, users):
+    path.write_text("".join(f"user-{user}\n" for user in users))
+    return ["--exclude-user-file", path]
+
+
+def test_only_a_user_who_returns_invalidates_cached_days(run_night, cluster, tmp_path):
+    log = write_log(tmp_path / "plays")
+    rows = create_rows(2, row_count=5).assign(user_id="user-999")
+    write_rows(rows, log / f"day={format_day(2)}/rare.parquet")
+    job, path = [log, "--objective=plays", "--half-life=2d"], tmp_path / "deleted"
+    assert run_night(*job, *select_window(0)) == 0
+    assert run_night(*job, *select_window(0), *write_user_list(path, [999, *range(20)])) == 5
+    assert run_night(*job, *select_window(1), *write_user_list(path, [*range(40), 999])) == 4
+    cluster.run("cluster", "drain", "worker-0")  # The other workers' ranges move.
+    assert run_night(*job, *select_window(1), *write_user_list(path, [*range(41), 999])) == 0
+    cluster.run("cluster", "drain", "worker-0", "--undo")
+    assert run_night(*job, *select_window(1), *write_user_list(path, [*range(42), 999])) == 5
+    assert run_night(*job, *select_window(1), *write_user_list(path, range(42))) == 4
+    assert run_night(*job, *select_window(1)) == 0
+
+
 def test_a_late_file_and_a_rewritten_or_deleted_day_are_noticed(run_night, tmp_path):
     log = write_log(tmp_path / "plays")
     job = [log, "--objective=plays", *select_window(0, 7), "--half-life=3d"]

@@ -79,6 +79,7 @@ void RegisterJobRoutes(HttpServer& server, CoordinatorGateway& gateway,
     CheckRoots(job.input.validation_inputs, allowed_roots);
     CheckRoots(job.input.ratings.inputs, allowed_roots);
     CheckRoots(job.input.user_groups, allowed_roots);
+    if (const auto& file = job.input.exclude_user_file) CheckRoots({*file}, allowed_roots);
     CheckRoots(job.restrictions.ListLocations(), allowed_roots);
     if (job.publish) CheckOutputLocation(*job.publish, allowed_roots);
     return CallMethod(gateway, &Coordinator::SubmitJob, job);

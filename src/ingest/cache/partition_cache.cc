@@ -6,6 +6,8 @@
 #include <iterator>
 #include <utility>
 
+#include "ingest/cache/dropped_users.h"
+
 namespace dsgd::shuffle {
 
 CacheOffer PartitionCache::OfferSnapshots(std::vector<std::vector<Buffer>> snapshots) {
@@ -19,7 +21,8 @@ CacheOffer PartitionCache::OfferSnapshots(std::vector<std::vector<Buffer>> snaps
         offered_.emplace_back(Snapshot::Decode(std::move(buffers))).header;
     *offered.mutable_users() = header.users();
     for (const SnapshotHeader::Partition& partition : header.partitions()) {
-      if (CanReuse(partition.facts(), spec.window, spec.half_life))
+      if (CanReuse(partition.facts(), spec.window, spec.half_life) &&
+          HasAllDroppedUsers(context_.GetExcludedUsers(), partition))
         offered.add_partition_keys(partition.key());
     }
   }

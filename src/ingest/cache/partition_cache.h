@@ -21,7 +21,7 @@ class PartitionCache {
  public:
   explicit PartitionCache(RoundContext& context) : context_(context) {}
 
-  // On the loop, and only before AcceptPlan.
+  // On the loop, only before AcceptPlan, and once the context has read its excluded users.
   CacheOffer OfferSnapshots(std::vector<std::vector<Buffer>> snapshots);
   // On the loop, and once.
   void AcceptPlan(const proto::ingest::Assignment& assignment, const InputFacts& facts);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -25,7 +26,8 @@ class UserMerger {
         merger_(objective),
         pairs_{.has_details = format.has_details} {}
 
-  void StartUser(uint64_t hash, const IdView& id) {
+  void StartUser(uint64_t hash, const IdView& id, bool is_excluded) {
+    is_excluded_ = is_excluded;
     text_ = id.text;
     user_ = {hash, {id.kind, id.bits, text_}};
     logged_.Clear();
@@ -49,6 +51,13 @@ class UserMerger {
     return received_;
   }
 
+  // It replaces FinishUser for an excluded user, and returns the partitions that had its rows.
+  std::set<uint16_t> DropUser() {
+    WriteRecord();
+    if (!logged_.GetRows().empty()) dropped_partitions_.insert(DroppedUsers::kUnrecordedPartition);
+    return std::exchange(dropped_partitions_, {});
+  }
+
   void FinishUser(const UserConsumer& add_user) {
     WriteRecord();
     std::optional<PlainPairs> plain_pairs;
@@ -67,6 +76,11 @@ class UserMerger {
     received_items_.Translate(received_.GetRows(), &RecordedRow::item);
     inserter_.InsertRows(received_.GetRows(), pairs_);
     received_.Clear();
+    if (is_excluded_) {
+      dropped_partitions_.insert(pairs_.partitions.data(),
+                                 pairs_.partitions.data() + pairs_.GetRowCount());
+      pairs_.pair_count = 0;
+    }
     if (writer_ != nullptr && pairs_.pair_count > 0)
       writer_->AddRecord(user_.second, user_.first, pairs_);
   }
@@ -102,6 +116,8 @@ class UserMerger {
   RecordedRows received_;  // They belong to the record of pairs_.
   RowScratch<LoggedRow> logged_;
   size_t compacted_count_ = 0;
+  bool is_excluded_ = false;
+  std::set<uint16_t> dropped_partitions_;
 };
 
 }  // namespace
@@ -190,9 +206,14 @@ void SnapshotMerger::AddSource(uint32_t index, const CachePlan& plan, Snapshot& 
     if (std::ranges::binary_search(plan.partitions(partition).sources(), index))
       planned_indices[plan.partitions(partition).key()] = partition;
   }
-  for (const SnapshotHeader::Partition& partition : snapshot.header.partitions())
-    source.partitions.push_back(
+  const HashRange own_users = source.users.Intersect(
+      HashRange::OfStripes(layout_.first_stripe, layout_.stripe_count, layout_.grid.size));
+  for (const SnapshotHeader::Partition& partition : snapshot.header.partitions()) {
+    const uint16_t planned = source.partitions.emplace_back(
         planned_indices.try_emplace(partition.key(), BlockReader::kDroppedPartition).first->second);
+    if (planned != BlockReader::kDroppedPartition)
+      dropped_users_.AddCachedUsers(partition, own_users, planned);
+  }
 
   std::ranges::stable_sort(snapshot.blocks, {}, [](const Buffer& block) {
     return std::pair(GetBlockUsers(block).first, GetBlockUsers(block).last);
@@ -230,7 +251,8 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
           }
           const bool is_received = user && (!has_cached_user || *user <= cached.GetUser());
           const auto [hash, id] = is_received ? *user : cached.GetUser();
-          merger.StartUser(hash, id);
+          const bool is_excluded = rules.excluded_users->Contains(id);
+          merger.StartUser(hash, id, is_excluded);
           for (; has_cached_user && cached.GetUser() == merger.GetUser();
                has_cached_user = cached.ReadRecord())
             cached.DecodePairs(merger.StartRecord());
@@ -242,7 +264,12 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
               received.recorded.AppendRunRows(run, store.GetTimeOrigins(),
                                               merger.GetReceivedRows());
           }
-          merger.FinishUser(add_user);
+          if (is_excluded) {
+            dropped_users_.AddUser(rules.excluded_users->ComputeKey(merger.GetUser().second),
+                                   merger.DropUser());
+          } else {
+            merger.FinishUser(add_user);
+          }
         }
       });
   if (!writer) return group;
@@ -253,6 +280,9 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
 }
 
 void SnapshotMerger::FinishSnapshot() {
+  Totals totals;
+  totals.set_excluded_user_count(dropped_users_.Finish(next_header_));
+  context_.AddTotals(totals);
   std::vector<Buffer> chunks = item_table_.GetBase().GetChunks();
   std::erase_if(chunks, std::mem_fn(&Buffer::empty));
   cache_.KeepDictionary({next_header_, EncodeItemSet(used_items_), std::move(chunks)});

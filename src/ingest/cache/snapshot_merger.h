@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "ingest/cache/dropped_users.h"
 #include "ingest/cache/item_merge.h"
 #include "ingest/cache/partition_cache.h"
 #include "ingest/cache/row_weigher.h"
@@ -27,7 +28,7 @@ class SnapshotMerger {
   // Empties own stripe `index` of the sealed `store`. Different stripes may be taken concurrently.
   RatingGroup TakeGroup(size_t index, PairStore& store, const GroupRules& rules);
 
-  // It follows all groups.
+  // It follows all groups, and adds the number of excluded users to the totals.
   void FinishSnapshot();
 
  private:
@@ -57,6 +58,7 @@ class SnapshotMerger {
   ItemMap received_items_;
   std::mutex items_mutex_;
   ItemSet used_items_;
+  DroppedUsers dropped_users_;
 };
 
 }  // namespace dsgd::shuffle

@@ -9,6 +9,7 @@ namespace dsgd::shuffle {
 void AddPairCount(const RatingGroup& group, RoundContext& context) {
   Totals totals;
   totals.set_rating_count(group.input_pair_count);
+  totals.set_excluded_user_count(group.excluded_user_count);
   context.AddTotals(totals);
 }
 
@@ -54,6 +55,8 @@ GroupedRatings OfferItemIds(GroupedRatings previous, RoundContext& context, Roun
   GroupedRatings result = std::move(previous);
   InputFacts& facts = result.facts;
   facts.summary.rating_count = input.totals.rating_count();
+  if (context.spec.source->HasExcludedUsers())
+    facts.summary.excluded_user_count = input.totals.excluded_user_count();
   facts.summary.duplicate_count = facts.summary.input_row_count - facts.summary.rating_count;
   const uint32_t predicted_grid_size = facts.layout.grid.size;
   facts.layout = Layout::Choose(context.spec, facts.summary.rating_count);

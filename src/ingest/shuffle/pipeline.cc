@@ -83,6 +83,7 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
   facts.summary.has_validation_time = assignment.has_validation_time();
   facts.layout = Layout::Choose(context_.spec, assignment.estimated_training_rows());
   facts.fingerprint = assignment.fingerprint();
+  facts.excluded_user_digest = assignment.excluded_user_digest();
   ParseJsonText(assignment.columns_json()).get_to(facts.summary.columns);
   facts.summary.input_warnings.assign(assignment.warnings().begin(), assignment.warnings().end());
   facts.pair_rules.min_user_pairs = assignment.min_user_pairs();

@@ -34,6 +34,7 @@ class Pipeline {
   uint64_t GetSpareByteCount() const { return context_.GetSpareByteCount(); }
   // Whether the recorded rows could fill an eighth of the memory limit, if all came to one worker.
   bool RecordsManyRows() const { return records_many_rows_; }
+  void ReadExcludedUsers() { context_.GetExcludedUsers(); }  // In any task.
   PartitionCache& GetCache() { return cache_; }
   std::span<const Round> GetRounds() const { return rounds_; }
 

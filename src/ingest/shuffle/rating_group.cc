@@ -291,7 +291,10 @@ RatingGroup BuildRatingGroup(IdColumn users, const SortedRows& rows, const Share
   group.traits.reserve(rows.GetUserCount());
   GroupBuilder builder(items, objective, rules, group);
   for (uint32_t user = 0; user < rows.GetUserCount(); ++user) {
-    builder.AddUser(user, rows.GetRows(user));
+    const bool is_excluded =
+        rules.excluded_users != nullptr && rules.excluded_users->Contains(group.users[user]);
+    group.excluded_user_count += is_excluded ? 1 : 0;
+    builder.AddUser(user, is_excluded ? std::span<const LoggedRow>() : rows.GetRows(user));
   }
   return group;
 }

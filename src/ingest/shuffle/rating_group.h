@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/id.h"
+#include "ingest/shuffle/excluded_users.h"
 #include "ingest/shuffle/plain_pairs.h"
 #include "ingest/shuffle/rating_log.h"
 #include "ingest/shuffle/row_decay.h"
@@ -97,6 +98,7 @@ struct RatingGroup {
   uint64_t evaluated_pair_count = 0;  // The pairs of `validation` that pass IsEvaluatedValue.
   // Pairs of the validation inputs that are also training pairs. `validation` omits them.
   uint64_t overlapping_validation_pair_count = 0;
+  uint64_t excluded_user_count = 0;  // They are in `users`, without any rating.
   // The users that have a training or added rating and have not moved to another group.
   std::vector<uint32_t> active_users;
 
@@ -122,6 +124,7 @@ struct GroupRules : PairRules {
   std::optional<EraScales> era_scales;  // Set if there is a half-life.
   bool has_rating_weights = false;      // As in DatasetSummary.
   bool is_refit = false;
+  const ExcludedUsers* excluded_users = nullptr;  // With `list_users`, that applies them.
 };
 
 // Gives each pair its final value and role. Neither changes for ratings that come from another

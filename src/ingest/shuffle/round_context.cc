@@ -53,6 +53,12 @@ void RoundContext::ThrowIfCancelled() const {
   if (is_cancelled_) throw Error(ErrorCode::kConflict, "the ingest was cancelled");
 }
 
+const ExcludedUsers& RoundContext::GetExcludedUsers() {
+  const std::lock_guard lock(excluded_users_mutex_);
+  if (!excluded_users_) excluded_users_.emplace(*spec.source, GetKey(Side::kUsers));
+  return *excluded_users_;
+}
+
 void RoundContext::CheckSkippedRows(const Totals& totals) const {
   if (totals.skipped_row_count() <= spec.max_skipped_rows) return;
   throw Error(ErrorCode::kInvalidInput,

@@ -12,6 +12,7 @@
 #include "ingest/memory_estimate.h"
 #include "ingest/shuffle/bundle.h"
 #include "ingest/shuffle/charts.h"
+#include "ingest/shuffle/excluded_users.h"
 #include "ingest/shuffle/holdout_sample.h"
 #include "ingest/shuffle/outliers.h"
 #include "ingest/shuffle/rating_receiver.h"
@@ -39,6 +40,7 @@ struct InputFacts {
   PairRules pair_rules;
   Totals read_totals;
   uint64_t content_digest = 0;
+  uint64_t excluded_user_digest = 0;
   uint64_t held_out_count = 0;
   bool moves_all_users = false;
   std::optional<HoldoutSample> holdout;
@@ -74,6 +76,9 @@ class RoundContext {
   // Makes running and later work throw.
   void Cancel() { is_cancelled_ = true; }
   void ThrowIfCancelled() const;
+
+  // The first call blocks if the source has any.
+  const ExcludedUsers& GetExcludedUsers();
 
   void CheckSkippedRows(const Totals& totals) const;
   // The user and item counts of `facts` are 0 until they are known.
@@ -111,6 +116,8 @@ class RoundContext {
   std::atomic<uint64_t> training_bytes_ = 0;
   std::mutex totals_mutex_;
   Totals totals_;
+  std::mutex excluded_users_mutex_;
+  std::optional<ExcludedUsers> excluded_users_;
 };
 
 }  // namespace dsgd::shuffle

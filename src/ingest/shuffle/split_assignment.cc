@@ -39,6 +39,7 @@ Assignment CreateListing(const IngestSpec& spec, std::vector<ListedPartition>& p
   common.set_has_distinct_pairs(listing.has_distinct_pairs);
   if (const auto half_life = listing.pair_rules.half_life) common.set_half_life(*half_life);
   common.set_min_user_pairs(listing.pair_rules.min_user_pairs);
+  common.set_excluded_user_digest(listing.excluded_user_digest);
   common.set_has_until(listing.pair_rules.has_until);
   if (const auto time = listing.pair_rules.recent_since) common.set_recent_since(*time);
   if (const auto time = listing.pair_rules.newest_since) common.set_newest_since(*time);

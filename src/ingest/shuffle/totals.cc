@@ -35,6 +35,7 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   for (const auto& [index, facts] : totals.partitions())
     MergeRowFacts(facts, (*sum.mutable_partitions())[index]);
   sum.set_rating_count(sum.rating_count() + totals.rating_count());
+  sum.set_excluded_user_count(sum.excluded_user_count() + totals.excluded_user_count());
   sum.set_training_count(sum.training_count() + totals.training_count());
   sum.set_small_value_count(sum.small_value_count() + totals.small_value_count());
   sum.set_held_out_count(sum.held_out_count() + totals.held_out_count());

@@ -132,6 +132,12 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   receiver.GetStore().Seal();
   GroupRules rules = {facts.pair_rules};
   rules.is_refit = context.spec.options.refit;
+  rules.excluded_users = &context.GetExcludedUsers();
+  if (rules.excluded_users->GetDigest() != facts.excluded_user_digest) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "--exclude-user-file has changed while the job read it, or differs between workers");
+  }
   if (context.FiltersItems()) rules.min_user_pairs = 0;  // DropRarePairs applies it.
   if (rules.half_life) {
     facts.summary.has_rating_weights = rules.has_rating_weights =
@@ -170,6 +176,8 @@ GroupedRatings WeighUsers(GroupedRatings previous, RoundContext& context, RoundI
   facts.summary.overlapping_validation_pair_count =
       input.totals.overlapping_validation_pair_count();
   if (facts.summary.training_count == 0) {
+    if (facts.summary.rating_count == 0 && facts.summary.excluded_user_count > 0)
+      throw Error(ErrorCode::kInvalidInput, "--exclude-user-file leaves no user for training");
     if (context.FiltersItems()) {
       throw Error(
           ErrorCode::kInvalidInput,

@@ -43,6 +43,12 @@ class ObservedSource final : public InputSource {
     return source_->ReadSplit(split, consume);
   }
 
+  bool HasExcludedUsers() const override { return source_->HasExcludedUsers(); }
+
+  uint64_t VisitExcludedUsers(const std::function<void(IdView)>& visit) const override {
+    return source_->VisitExcludedUsers(visit);
+  }
+
  private:
   const std::shared_ptr<const InputSource> source_;
   const std::function<void(proto::job::InputState)> on_listed_;

@@ -1,0 +1,38 @@
+// The excluded users whose rows a snapshot lacks. A partition serves a later job only if that job
+// excludes all users that the partition has lost.
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <set>
+#include <vector>
+
+#include "ingest/cache/cache_plan.h"
+#include "ingest/cache/partition_cache.pb.h"
+#include "ingest/shuffle/excluded_users.h"
+
+namespace dsgd::shuffle {
+
+// Returns whether `excluded_users` has every user that `partition` has lost.
+bool HasAllDroppedUsers(const ExcludedUsers& excluded_users,
+                        const proto::ingest::SnapshotHeader::Partition& partition);
+
+// Collects them for the next snapshot. Partitions are indices in the cache plan.
+class DroppedUsers {
+ public:
+  static constexpr uint16_t kUnrecordedPartition = UINT16_MAX;
+
+  // Takes over those of `cached` that are in `users`.
+  void AddCachedUsers(const proto::ingest::SnapshotHeader::Partition& cached, HashRange users,
+                      uint16_t partition);
+  void AddUser(ExcludedUsers::Key user, const std::set<uint16_t>& partitions);  // Thread-safe.
+
+  // Records them in `header`, and returns the number of distinct users.
+  uint64_t Finish(proto::ingest::SnapshotHeader& header);
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::pair<ExcludedUsers::Key, uint16_t>> entries_;
+};
+
+}  // namespace dsgd::shuffle
