@@ -75,6 +75,13 @@ Spares for failures are often free: 2,048 stripes put 13 on the busiest of 500 w
 free ones, so 128 workers had none, and two replacements gave six workers a fourth replica. From 100 workers at least two are now
 kept. They are the fastest workers, because a slow spare cannot hold a fast worker's segments.
 
+## Proportions that do not depend on the grid
+
+Ingest shuffles users by a grid that it predicts from the rows, and repeats make the real one smaller. On 128 workers the two plans had different numbers of free spares, so the hash ranges drifted
+by whole segments. Nearly all users were sent again, with text ids and through relays: up to 12 GB per worker, and two workers were killed at 32 GB ([the run](../measurements/where-the-time-goes.md)).
+From 8 stripes per worker on, the plan is now made for a fixed reference size and scaled, and has only the required spares. Less than one stripe per segment then moves.
+Predicting the pairs better would only make the drift rarer, and passing the first plan on would need it in the placement.
+
 ## Memory
 
 After failures any worker may hold the largest segment, so every worker reserves room for replicas of that size. The counts of users and

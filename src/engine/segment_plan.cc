@@ -12,6 +12,9 @@ constexpr double kMaxSpareCost = 1.02;
 constexpr uint32_t kWorkersPerRequiredSpare = 100;
 constexpr uint32_t kWorkersPerOptionalSpare = 20;
 constexpr int kBisectionCount = 24;
+// From this many stripes per worker on, rounding a segment's ends changes its load by little.
+constexpr uint32_t kMinScaledStripeCount = 8;
+constexpr uint32_t kReferenceStripeCount = 64;  // Per worker.
 
 // The stripe counts of a ring of segments, in which no worker exceeds `peak_load`.
 class BoundedRing {
@@ -108,6 +111,24 @@ Grid DivideStripes(uint32_t grid_size, std::span<const uint32_t> speeds, uint32_
   return grid;
 }
 
+// Returns a division whose proportions do not depend on `grid_size`, unless it is unusable.
+Grid ScaleDivision(uint32_t grid_size, std::span<const uint32_t> speeds, uint32_t replica_count) {
+  const Grid reference =
+      DivideStripes(kReferenceStripeCount * speeds.size(), speeds, replica_count);
+  const Grid equal{grid_size, reference.segment_count};
+  if (!reference.first_stripes) return equal;
+  std::vector<uint32_t> first_stripes = *reference.first_stripes;
+  for (uint32_t& stripe : first_stripes) stripe = uint64_t{stripe} * grid_size / reference.size;
+  const bool has_empty_segment = std::ranges::adjacent_find(first_stripes) != first_stripes.end();
+  Grid grid = equal;
+  grid.first_stripes = std::make_shared<const std::vector<uint32_t>>(std::move(first_stripes));
+  if (has_empty_segment || ComputePeakLoad(grid, speeds, replica_count) >
+                               ComputePeakLoad(equal, speeds, replica_count)) {
+    return DivideStripes(grid_size, speeds, replica_count);
+  }
+  return grid;
+}
+
 }  // namespace
 
 uint32_t GetMinSpareCount(size_t worker_count) {
@@ -120,15 +141,17 @@ Grid PlanSegments(uint32_t grid_size, std::span<const uint32_t> speeds, uint32_t
   if (worker_count == 0 || worker_count >= grid_size || speeds.front() == 0) {
     return {grid_size, std::min(grid_size, worker_count)};
   }
+  const bool is_scaled = grid_size >= kMinScaledStripeCount * worker_count;
   const auto plan_grid = [&](uint32_t spare_count) {
-    return DivideStripes(grid_size, speeds.first(worker_count - spare_count), replica_count);
+    return (is_scaled ? ScaleDivision : DivideStripes)(
+        grid_size, speeds.first(worker_count - spare_count), replica_count);
   };
   if (const auto spare = std::ranges::find(speeds, 0U); spare != speeds.end()) {
     return plan_grid(static_cast<uint32_t>(speeds.end() - spare));
   }
   const uint32_t min_spare_count = GetMinSpareCount(worker_count);
   Grid grid = plan_grid(min_spare_count);
-  if (min_spare_count == 0) return grid;
+  if (min_spare_count == 0 || is_scaled) return grid;
   // Stripes are whole, so further spares are often free.
   const double max_load = kMaxSpareCost * ComputePeakLoad(grid, speeds, replica_count);
   for (uint32_t spare_count = worker_count / kWorkersPerOptionalSpare;

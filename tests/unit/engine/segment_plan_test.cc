@@ -54,10 +54,24 @@ TEST(SegmentPlan, TheRemainingStripesGoToFasterWorkers) {
 
 TEST(SegmentPlan, ALargeClusterKeepsSparesForFailuresAndAnyThatAreFree) {
   EXPECT_EQ(PlanSegments(2048, MakeSpeeds(500, 0), kReplicaCount).segment_count, 475);
-  EXPECT_EQ(PlanSegments(2048, MakeSpeeds(100, 0), kReplicaCount).segment_count, 96);
+  EXPECT_EQ(PlanSegments(2048, MakeSpeeds(100, 0), kReplicaCount).segment_count, 98);
   EXPECT_EQ(PlanSegments(2048, MakeSpeeds(99, 0), kReplicaCount).segment_count, 99);
   // A sixth spare would give some workers 13 stripes instead of 12.
   EXPECT_EQ(PlanSegments(2048, MakeSpeeds(517, 0), kReplicaCount).segment_count, 512);
+}
+
+TEST(SegmentPlan, AMispredictedGridSizeMovesLessThanOneStripeOfEachSegment) {
+  for (const std::vector<uint32_t>& speeds : {MakeSpeeds(128, 0), MakeSpeeds(96, 32, 60)}) {
+    const Grid predicted = PlanSegments(5632, speeds, kReplicaCount);
+    for (const uint32_t grid_size : {1024, 2816, 3072, 3328}) {
+      const Grid grid = PlanSegments(grid_size, speeds, kReplicaCount);
+      ASSERT_EQ(grid.segment_count, predicted.segment_count);
+      for (uint32_t segment = 0; segment < grid.segment_count; ++segment) {
+        EXPECT_NEAR(grid.GetFirstStripe(segment),
+                    1.0 * predicted.GetFirstStripe(segment) * grid_size / predicted.size, 1);
+      }
+    }
+  }
 }
 
 TEST(SegmentPlan, EveryPlanCoversEachStripeOnceAndIsNoSlowerThanEqualSegments) {
