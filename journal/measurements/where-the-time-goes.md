@@ -4,3 +4,51 @@
 
 1. Does a worker's share fit 32 GB of memory and 24 GB of disk, and which phases fill its cores, link or disk? Eight machines with a sixteenth of the log answer that, except for the items.
 2. With all 100M items and 128 machines, how long is each phase, how long is its tail, and do visits beat the ring? Only the full size answers that.
+
+**Method.** Virtual machines of 8 AMD EPYC cores on shared hosts, and one meta node. Workers generate the log, so no storage is read. `bench/sample_machine.py` runs beside each worker, and
+`bench/phase_table.py` makes the tables and defines their columns. **Each figure is one run.** Machines differ by up to 2x, and their traffic passes through tunnels on their own cores.
+
+| Resource, measured on 8 machines | |
+|---|---|
+| One TCP connection; four to one peer; one to each of seven peers | 90 to 190 MB/s; 130 to 290; 240 to 520 |
+| A byte through the tunnels | 8 core-ns, so 400 MB/s take 3.5 of the 8 cores |
+| Direct writes to the disk | 2.3 to 4.3 GB/s |
+| The first touch of memory | About 3 core-seconds per GB |
+
+**The limit** of a phase is the larger of two times, for the bytes and the arithmetic that the design needs on the mean worker: its link at 400 MB/s, and its 8 cores with 8 ns per byte plus the kernels' goal of 12 ns per pair
+(15 ns to generate an event, 25 to merge and sort a pair).
+
+## The first runs (commit 48959be4)
+
+The failure timeout was raised from 1 s to 6 s in this build, because a false timeout had spoiled a smaller run (below). **The cold job on the event log did not finish**: after 546 s, two workers were killed for lack of memory in `MoveUsers`, and ingest
+started again. The rows marked † are therefore from `synthetic:ratings=46000000000`, with 742M users, 110M items and integer ids, which committed two epochs in 192 s.
+
+Seconds are from the phase's start until 50%, 90% and all of the workers had done their part. Shares are percent of all cores until the 90%. Network is the worker's system time and the tunnels; Link is idle with bytes in a send queue.
+
+| Phase | Limit | 50% | 90% | Last | Compute | Network | Steal | Link | Disk | Wait | GB received | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Read and shuffle 126B events | 18 | 350 | 387 | 452 | 16 | 19 | 13 | 45 | 0 | 7 | 55.7 | Waiting for slow relays |
+| Merge | 1.3 | 11.8 | 15.2 | 23.9 | 60 | 7 | 4 | 0 | 0 | 29 | 0 | A slower machine: 9 s of steal |
+| Exchange item ids | 0.5 | 5.1 | 6.5 | 9.6 | 37 | 13 | 7 | 13 | 0 | 30 | 0.4 | The same machine |
+| Move users | 0 | 3.1 | 7.5 | Over 55 | 19 | 24 | 7 | 32 | 0 | 18 | Up to 12 | More work, then a fault |
+| List and route items † | 1.1 | 1.7 | 3.1 | 9.8 | 44 | 13 | 9 | 23 | 0 | 12 | 0.5 | The same machine, at three barriers |
+| Build stripes † | 1.2 | 2.0 | 2.7 | 4.0 | 61 | 1 | 3 | 0 | 0 | 35 | 0 | A slower machine |
+| Copies to standbys † | 6.5 | 11.4 | 20.2 | 33.7 | 3 | 19 | 11 | 37 | 0 | 30 | 2.6 | Waiting for one slow sender |
+| Initialization † | 0.5 | 1.4 | 1.8 | 3.6 | 32 | 10 | 6 | 0 | 20 | 31 | 0 | A slower machine |
+| Item epoch with visits † | 8.0 | 42.5 | 43.5 | 43.8 | 17 | 11 | 15 | 30 | 0 | 27 | 3.2 | All end together; even the slowest hosts idle for 11 s |
+| User epoch † | 4.4 | 18.0 | 21.7 | 32.6 | 37 | 15 | 11 | 22 | 0 | 16 | 1.8 | Slower machines: up to 13 s of steal |
+| Commit † | 2.4 | 2.7 | 7.8 | 30.9 | 4 | 2 | 3 | 0 | 35 | 56 | 0.2 | One disk of 190 MB/s |
+
+The limit of the read assumes 7 bytes per event, which is a user's id once a day and an item's index. A night of three epochs has a limit of about 32 s, and these phases add up to about 260 s.
+
+- **Item epochs in the ring took 133 s**, during which a worker with slow links was replaced. The second user epoch took 27.5 s.
+- **About ten of the 128 machines were slow throughout**: the hypervisor took half of their time whenever they used the network. They ended nearly every phase.
+- **Wrong guesses.** We had expected links of 150 MB/s to bound the item epoch; its window did, at 88 MB/s. Relays from 80 workers on were meant to save connections, and doubled the bytes of ingest.
+  The kill came from [segments that depended on the predicted grid](../design/unequal-segments.md#proportions-that-do-not-depend-on-the-grid).
+
+### A sixteenth on 8 machines
+
+`synthetic:users=47000000,items=6250000`: a worker has the target's users and pairs. The cold job took 189 s: 99 to read (27 GB per worker), 14 for the other rounds, 19 for the copies, 51 for six epochs and 6 to commit.
+
+The next night showed a cascade without any injected fault, and took 151 s. A worker's event loop waited for over a second behind page faults, and the leader declared it dead. Another worker took its slot, so all read the 28 days again.
+That worker exceeded its memory limit and was killed. Stored segments then filled the disks and evicted the cache of partitions, so the third night also read everything, in 158 s. All three committed.
