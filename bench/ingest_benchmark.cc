@@ -17,7 +17,7 @@
 #include "ingest/ingest.h"
 #include "ingest/shuffle/shuffle.pb.h"
 #include "net/asio_event_loop.h"
-#include "worker/replica/segment_fetcher.h"
+#include "worker/replica/parted_buffers.h"
 
 namespace dsgd {
 namespace {
@@ -123,11 +123,9 @@ void PrintSegmentBytes(const std::vector<IngestResult>& results) {
     if (!result.segment) continue;
     const std::vector<Buffer> buffers = result.segment->Encode();
     for (const Buffer& buffer : buffers) sizes["all"] += buffer.size();
-    for (uint32_t index = 0;; ++index) {
-      const RatingsPart part = RatingsPart::Slice(buffers, index);
-      if (part.slices.empty()) break;
-      for (const Buffer& slice : part.slices) sizes["fetched"] += slice.size();
-    }
+    PartedBuffers parts(buffers);
+    for (uint32_t index = 0; index < parts.GetPartCount(); ++index)
+      sizes["fetched"] += shuffle::CountBytes(parts.EncodePart(index).slices);
     for (const Routes* routes : {&result.segment->routes, &result.segment->evaluation_routes}) {
       sizes["routes"] += routes->previous_hops.size() + routes->next_hops.size();
     }

@@ -28,14 +28,12 @@ struct RunHeader {
 };
 static_assert(kMaxPartitionCount <= 1 << 10);
 
-// Small distances in both directions give small numbers.
 uint64_t EncodeDistance(RowTime time, RowTime origin) {
-  const uint64_t distance = static_cast<uint64_t>(time) - static_cast<uint64_t>(origin);
-  return distance << 1 ^ (0 - (distance >> 63));
+  return EncodeZigZag(static_cast<uint64_t>(time) - static_cast<uint64_t>(origin));
 }
 
 RowTime DecodeDistance(uint64_t code, RowTime origin) {
-  return static_cast<RowTime>(static_cast<uint64_t>(origin) + (code >> 1 ^ (0 - (code & 1))));
+  return static_cast<RowTime>(static_cast<uint64_t>(origin) + DecodeZigZag(code));
 }
 
 }  // namespace

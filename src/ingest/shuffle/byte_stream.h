@@ -46,6 +46,10 @@ inline uint64_t LoadInteger(const char* input, size_t byte_count) {
   return value & ~(UINT64_MAX << 4 * byte_count << 4 * byte_count);
 }
 
+// Numbers near 0 of either sign have small codes. Both wrap around.
+inline uint64_t EncodeZigZag(uint64_t number) { return number << 1 ^ (0 - (number >> 63)); }
+inline uint64_t DecodeZigZag(uint64_t code) { return code >> 1 ^ (0 - (code & 1)); }
+
 inline uint32_t GetIntegerIdCode(const IdView& id) {
   static constexpr std::array<uint8_t, 8> kCodeByTopByte = {0, 0, 1, 2, 3, 4, 5, 5};
   return kCodeByTopByte[(std::bit_width(id.bits | 1) - 1) / 8] + (id.kind == IdKind::kNegative);
@@ -110,6 +114,7 @@ class ByteWriter {
   }
 
   void Clear() { size_ = 0; }
+  void Truncate(size_t size) { size_ = size; }
   size_t size() const { return size_; }
   std::string_view GetBytes() const { return {bytes_.data(), size_}; }
 

@@ -70,22 +70,15 @@ void PairStore::AddBatch(const RowBatch& batch) {
   idle_writers_.push_back(std::move(writer));
 }
 
-void PairStore::AddBundles(std::vector<Buffer> bundles) {
-  const std::vector<Pieces> stripes =
-      UnpackBundles(std::move(bundles), first_stripe_, static_cast<uint32_t>(stripes_.size()));
-  RowBatch batch;
-  batch.rows.reserve(kRowsPerBatch + kMaxRunLength);
-  for (uint32_t index = 0; index < stripes.size(); ++index) {
-    for (const Buffer& piece : stripes[index]) {
-      for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
-        ReadRun(reader, first_stripe_ + index, keys_, batch);
-        if (batch.rows.size() < kRowsPerBatch) continue;
-        AddBatch(batch);
-        batch.Clear();
-      }
-    }
-  }
-  AddBatch(batch);
+void PairStore::AddBundles(std::vector<Buffer> bundles, uint32_t grid_size) {
+  RecordReader reader(grid_size, keys_, [this](const RowBatch& batch) {
+    for (const RowRun& run : batch.runs)
+      RequireValid(run.stripe - first_stripe_ < stripes_.size(), kIngestSubject, "stripe");
+    AddBatch(batch);
+  });
+  const std::vector<Pieces> pieces = UnpackBundles(std::move(bundles), first_stripe_, 1);
+  for (const Buffer& piece : pieces[0]) reader.ReadPiece(piece.AsText());
+  reader.Flush();
 }
 
 void PairStore::IndexIds(const RowBatch& batch, Writer& writer) {

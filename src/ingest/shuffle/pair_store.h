@@ -35,8 +35,8 @@ class PairStore {
   ~PairStore();
 
   void AddBatch(const RowBatch& batch);
-  // `bundles` come from a RecordWriter. Throws kCorruption.
-  void AddBundles(std::vector<Buffer> bundles);
+  // `bundles` come from a RecordWriter with `grid_size` stripes. Throws kCorruption.
+  void AddBundles(std::vector<Buffer> bundles, uint32_t grid_size);
 
   uint64_t EstimatePairCount() const { return pair_counter_.EstimatePairCount(); }
   // Of the logs and the dictionaries.

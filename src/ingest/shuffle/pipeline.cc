@@ -113,9 +113,9 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
 std::shared_ptr<Pipeline::Inbox> Pipeline::CreateInbox() const {
   const Layout& layout = std::get<ReceivedRatings>(result_).facts.layout;
   auto inbox = std::make_shared<Inbox>(std::make_unique<SharedIdTable>());
-  inbox->receiver = std::make_unique<RatingReceiver>(layout.first_stripe, layout.stripe_count,
-                                                     context_.spec.options, *inbox->item_table,
-                                                     cache_.GetPlan().partitions_size());
+  inbox->receiver = std::make_unique<RatingReceiver>(
+      layout.grid.size, layout.first_stripe, layout.stripe_count, context_.spec.options,
+      *inbox->item_table, cache_.GetPlan().partitions_size());
   return inbox;
 }
 

@@ -29,7 +29,7 @@ bool RatingReceiver::MergeQueuedBundles() {
     bundles.push_back(std::move(queue_.front()));
   }
   lock.unlock();
-  store_.AddBundles(std::move(bundles));
+  store_.AddBundles(std::move(bundles), grid_size_);
   return true;
 }
 

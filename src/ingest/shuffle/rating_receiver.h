@@ -15,9 +15,11 @@ namespace dsgd::shuffle {
 // Thread-safe.
 class RatingReceiver {
  public:
-  RatingReceiver(uint32_t first_stripe, uint32_t stripe_count, const TrainingOptions& options,
-                 SharedIdTable& item_table, uint32_t partition_count = 0)
-      : store_(first_stripe, stripe_count, options, item_table, partition_count) {}
+  RatingReceiver(uint32_t grid_size, uint32_t first_stripe, uint32_t stripe_count,
+                 const TrainingOptions& options, SharedIdTable& item_table,
+                 uint32_t partition_count = 0)
+      : grid_size_(grid_size),
+        store_(first_stripe, stripe_count, options, item_table, partition_count) {}
 
   // Takes constant time for each bundle, so it may run on the event loop.
   void PushBundles(std::vector<Buffer> bundles);
@@ -28,6 +30,7 @@ class RatingReceiver {
   PairStore& GetStore() { return store_; }
 
  private:
+  const uint32_t grid_size_;
   PairStore store_;
   std::mutex mutex_;
   std::deque<Buffer> queue_;

@@ -11,7 +11,7 @@ namespace {
 
 // Large enough for pieces whose framing is negligible.
 constexpr size_t kMinFlushBytes = size_t{2} << 20;
-constexpr size_t kMinMeanPieceBytes = 2048;
+constexpr size_t kMinMeanPieceBytes = 32 << 10;
 constexpr size_t kMaxFixedBytes = kMaxPackedRowBytes;  // Of a run's header or a row.
 
 // The tag of a run has these above the user's id code.
@@ -21,6 +21,7 @@ constexpr uint32_t kMaxInlineRowCount = 14;
 constexpr uint32_t kPackedRowsCode = 15;  // In place of the row count.
 
 // The tag of a row has a value code above the item's id code. A smaller code is twice the value.
+constexpr uint32_t kOneCode = 2;          // That of every row of most event logs.
 constexpr uint32_t kHundredthsCode = 30;  // An int16 follows.
 constexpr uint32_t kFloatCode = 31;
 constexpr int32_t kHundredthsPerCode = 50;
@@ -32,6 +33,7 @@ size_t GetValueBytes(uint32_t code) {
 
 // Writes the payload of `value` and returns its code.
 uint32_t WriteValue(char*& output, float value) {
+  if (value == 1) return kOneCode;
   const float scaled = std::min(std::max(100 * value, float{INT16_MIN}), float{INT16_MAX});
   const auto hundredths = static_cast<int32_t>(scaled + std::copysign(0.5F, scaled));
   const auto bits = std::bit_cast<uint32_t>(value);
@@ -46,6 +48,7 @@ uint32_t WriteValue(char*& output, float value) {
 }
 
 float ReadValue(ByteReader& reader, uint32_t code) {
+  if (code == kOneCode) return 1;
   const auto bits = static_cast<uint32_t>(reader.ReadWord(GetValueBytes(code)));
   if (code == kFloatCode) {
     RequireValid(std::isfinite(std::bit_cast<float>(bits)), kIngestSubject, "value");
@@ -56,97 +59,230 @@ float ReadValue(ByteReader& reader, uint32_t code) {
                            (static_cast<int32_t>(code) * kHundredthsPerCode & ~mask));
 }
 
-char* WritePlainRows(std::span<const HashedId> rows, char* output) {
+// The code of a run's times has the bytes of each difference, and these flags.
+constexpr uint32_t kTimeBytesMask = 15;
+constexpr uint32_t kOneTimeFlag = 16;
+constexpr uint32_t kSecondsFlag = 32;
+constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
+
+// Each time follows the previous one, which is `previous` at first and in the end.
+char* WriteTimes(std::span<const RowTime> times, RowTime& previous, char* output) {
+  std::array<int64_t, kMaxRunLength> differences;
+  bool has_seconds = true;
+  for (size_t row = 0; row < times.size(); ++row) {
+    differences[row] =
+        static_cast<int64_t>(static_cast<uint64_t>(times[row]) - static_cast<uint64_t>(previous));
+    previous = times[row];
+    has_seconds &= differences[row] % kMicrosecondsPerSecond == 0;
+  }
+  uint64_t bits = 0;
+  for (int64_t& difference : std::span(differences).first(times.size())) {
+    if (has_seconds) difference /= kMicrosecondsPerSecond;
+    bits |= EncodeZigZag(difference);
+  }
+  const uint32_t byte_count = (std::bit_width(bits) + 7U) / 8;
+  WriteInteger(
+      output,
+      byte_count | (times.size() == 1 ? kOneTimeFlag : 0) | (has_seconds ? kSecondsFlag : 0), 1);
+  for (const int64_t difference : std::span(differences).first(times.size()))
+    WriteInteger(output, EncodeZigZag(difference), byte_count);
+  return output;
+}
+
+// Sets the times of the last `row_count` rows.
+void ReadTimes(ByteReader& reader, size_t row_count, RowTime& previous, RowBatch& batch) {
+  const uint32_t code = reader.ReadTag();
+  const size_t byte_count = code & kTimeBytesMask;
+  RequireValid(byte_count <= sizeof(RowTime), kIngestSubject, "size of a time");
+  const size_t time_count = (code & kOneTimeFlag) != 0 ? 1 : row_count;
+  const uint64_t unit = (code & kSecondsFlag) != 0 ? kMicrosecondsPerSecond : 1;
+  const char* const input = reader.ReadBytes(time_count * byte_count).data();
+  if (batch.times.size() < batch.rows.size()) batch.times.resize(2 * batch.rows.size());
+  RowTime* const times = &batch.times[batch.rows.size() - row_count];
+  for (size_t row = 0; row < time_count; ++row) {
+    const uint64_t difference = DecodeZigZag(LoadInteger(input + row * byte_count, byte_count));
+    times[row] = previous =
+        static_cast<RowTime>(static_cast<uint64_t>(previous) + difference * unit);
+  }
+  std::fill(times + time_count, times + row_count, previous);
+}
+
+// A packed id is unpacked to `text`, which advances.
+[[gnu::always_inline]] inline IdView ReadShapedId(ByteReader& reader, uint32_t code,
+                                                  const IdShape& shape, char*& text) {
+  if (code != kTextIdCode) return reader.ReadId(code);
+  if (ByteReader(reader).ReadTag() % 2 == 0) {
+    return {IdKind::kText, 0, reader.ReadBytes(reader.ReadInteger(GetIdPayloadBytes(code)) / 2)};
+  }
+  return {IdKind::kText, 0, shape.Unpack(reader, std::exchange(text, text + shape.GetTextBytes()))};
+}
+
+}  // namespace
+
+// Ids of another length take over once they have been the majority for a while.
+bool RecordWriter::ShapeLearner::AdaptShape(std::string_view text) {
+  constexpr int64_t kMaxLead = 256;
+  if (shape.Widen(text)) return true;
+  lead = std::min(lead, kMaxLead) - 1;
+  if (lead >= 0) return false;
+  lead = kMaxLead;
+  const IdShape other(text);
+  if (other.GetTextBytes() == 0) return false;
+  shape = other;
+  return true;
+}
+
+RecordWriter::RecordWriter(const Grid& grid, const Outbox& outbox)
+    : grid_(grid),
+      outbox_(outbox),
+      streams_(grid.segment_count),
+      flush_bytes_(std::max(kMinFlushBytes, grid.segment_count * kMinMeanPieceBytes)) {
+  for (uint32_t segment = 0; segment < grid.segment_count; ++segment)
+    segments_.resize(grid.GetFirstStripe(segment + 1), segment);
+}
+
+char* RecordWriter::TryWriteIds(const RowRun& run, std::span<const HashedId> rows, bool is_packed,
+                                bool has_value_kind, bool may_adapt, char* output) {
+  constexpr uint32_t kAdapted = UINT32_MAX;
+  const auto write_id = [&](const HashedId& hashed, ShapeLearner& learner) {
+    const IdView id = hashed.GetId();
+    if (id.kind != IdKind::kText) return WriteId(output, id);
+    if (learner.shape.Pack(id.text, output)) [[likely]] {
+      ++learner.lead;
+      return kTextIdCode;
+    }
+    if (may_adapt && learner.AdaptShape(id.text)) return kAdapted;
+    WriteInteger(output, 2 * id.text.size(), GetIdPayloadBytes(kTextIdCode));
+    output = CopyShortText(id.text, output);
+    return kTextIdCode;
+  };
+  char* const run_tag = output++;
+  const bool has_inline_count = !is_packed && run.row_count <= kMaxInlineRowCount;
+  if (!has_inline_count) WriteInteger(output, run.row_count, 1);
+  const uint32_t user_code = write_id(run.user, users_);
+  if (user_code == kAdapted) return nullptr;
+  const uint32_t count_code = is_packed ? kPackedRowsCode : has_inline_count ? run.row_count : 0;
+  *run_tag = static_cast<char>(user_code | (has_value_kind ? kValueKindFlag : 0) |
+                               count_code << kRowCountShift);
+  if (has_value_kind) WriteInteger(output, run.user.payload, kValueKindBits / 8);
+  if (is_packed) return WritePackedRows(rows, output);
   for (const HashedId& row : rows) {
     char* const row_tag = output++;
-    const uint32_t id_code = WriteId(output, row.GetId());
+    const uint32_t id_code = write_id(row, items_);
+    if (id_code == kAdapted) return nullptr;
     *row_tag = static_cast<char>(id_code | WriteValue(output, GetRowValue(row)) << kIdCodeBits);
   }
   return output;
 }
 
-// Sets the times of the last `row_count` rows.
-void ReadTimes(ByteReader& reader, size_t row_count, RowBatch& batch) {
-  const size_t time_count = reader.ReadTag();
-  RequireValid(time_count == 1 || time_count == row_count, kIngestSubject, "time count");
-  const std::string_view bytes = reader.ReadBytes(time_count * sizeof(RowTime));
-  if (batch.times.size() < batch.rows.size()) batch.times.resize(2 * batch.rows.size());
-  RowTime* const times = &batch.times[batch.rows.size() - row_count];
-  for (size_t row = 0; row < row_count; ++row)
-    std::memcpy(&times[row], &bytes[time_count == 1 ? 0 : row * sizeof(RowTime)], sizeof(RowTime));
-}
-
-}  // namespace
-
-RecordWriter::RecordWriter(const Grid& grid, const Outbox& outbox)
-    : grid_(grid),
-      outbox_(outbox),
-      streams_(grid.size),
-      flush_bytes_(std::max(kMinFlushBytes, grid.size * kMinMeanPieceBytes)) {}
-
-void RecordWriter::AppendRun(const RowRun& run, std::span<const HashedId> rows,
-                             std::span<const RowTime> times) {
+void RecordWriter::WriteRun(const RowRun& run, std::span<const HashedId> rows,
+                            std::span<const RowTime> times, uint32_t stripe) {
+  constexpr int kMaxAdaptationCount = 32;  // For one run.
   if (!times.empty() && std::ranges::adjacent_find(times, std::not_equal_to()) == times.end())
     times = times.first(1);
+  const bool is_packed = times.size() <= 1 && ShouldPackRows(rows);  // Packing reorders them.
   size_t max_bytes =
       (rows.size() + 1) * kMaxFixedBytes + run.user.text_size + 1 + times.size_bytes();
   for (const HashedId& row : rows) max_bytes += row.text_size;
-  ByteWriter& stream = streams_[run.stripe];
-  char* const start = stream.Reserve(max_bytes);
-  char* output = start + 1;
-  uint32_t tag = WriteId(output, run.user.GetId());
-  if (const ValueKind value_kind = run.user.payload; value_kind != 0) {
-    tag |= kValueKindFlag;
-    WriteInteger(output, value_kind, kValueKindBits / 8);
+  Stream& stream = streams_[segments_[run.stripe]];
+  const size_t old_size = stream.bytes.size();
+  char* output = nullptr;
+  for (int count = 0; output == nullptr; ++count) {
+    if (stream.stripe != stripe || stream.shape_version != shape_version_) [[unlikely]] {
+      stream.bytes.Truncate(old_size);
+      stream.bytes.AppendBytes(std::string(2, 0));
+      stream.bytes.AppendUint32(stream.stripe = stripe);
+      users_.shape.Encode(stream.bytes);
+      items_.shape.Encode(stream.bytes);
+      stream.shape_version = shape_version_;
+    }
+    output = TryWriteIds(run, rows, is_packed, stream.value_kind != run.user.payload,
+                         count < kMaxAdaptationCount, stream.bytes.Reserve(max_bytes));
+    if (output == nullptr) ++shape_version_;
   }
-  const bool is_packed = times.size() <= 1 && ShouldPackRows(rows);  // Packing reorders them.
-  if (is_packed) tag |= kPackedRowsCode << kRowCountShift;
-  if (!is_packed && run.row_count <= kMaxInlineRowCount) {
-    tag |= uint32_t{run.row_count} << kRowCountShift;
-  } else {
-    WriteInteger(output, run.row_count, 1);
-  }
-  *start = static_cast<char>(tag);
-  output = is_packed ? WritePackedRows(rows, output) : WritePlainRows(rows, output);
-  if (!times.empty()) WriteInteger(output, times.size(), 1);
-  for (const RowTime time : times) WriteInteger(output, time, sizeof(time));
-  stream.Commit(output);
-  buffered_bytes_ += static_cast<size_t>(output - start);
+  stream.value_kind = run.user.payload;
+  stream.bytes.Commit(times.empty() ? output : WriteTimes(times, stream.time, output));
+  buffered_bytes_ += stream.bytes.size() - old_size;
   if (buffered_bytes_ >= flush_bytes_) Flush();
 }
 
 void RecordWriter::Flush() {
-  SendStripeStreams(grid_, streams_, outbox_);
-  for (ByteWriter& stream : streams_) stream.Clear();
+  std::vector<OutgoingPiece> pieces;
+  for (uint32_t segment = 0; segment < streams_.size(); ++segment) {
+    const std::string_view bytes = streams_[segment].bytes.GetBytes();
+    if (!bytes.empty()) pieces.push_back({segment, grid_.GetFirstStripe(segment), bytes});
+  }
+  SendPieces(pieces, outbox_);
+  for (Stream& stream : streams_) {
+    stream = {std::move(stream.bytes)};
+    stream.bytes.Clear();
+  }
   buffered_bytes_ = 0;
 }
 
-void ReadRun(ByteReader& piece_reader, uint32_t stripe, HashKeys keys, RowBatch& batch) {
-  ByteReader reader = piece_reader;  // A local copy stays in registers.
+RecordReader::RecordReader(uint32_t grid_size, HashKeys keys, BatchConsumer consume)
+    : grid_size_(grid_size), keys_(keys), consume_(std::move(consume)) {
+  constexpr size_t kMaxRowCount = kRowsPerBatch + kMaxRunLength;
+  batch_.rows.reserve(kMaxRowCount);
+  text_ = std::make_unique_for_overwrite<char[]>(2 * kMaxRowCount * IdShape::kMaxTextBytes);
+  text_end_ = text_.get();
+}
+
+void RecordReader::ReadPiece(std::string_view piece) {
+  PieceState state;
+  for (ByteReader reader(piece); !reader.IsAtEnd();) {
+    ReadRecord(reader, state);
+    if (batch_.rows.size() >= kRowsPerBatch) Flush();
+  }
+}
+
+void RecordReader::Flush() {
+  consume_(batch_);
+  batch_.Clear();
+  text_end_ = text_.get();
+}
+
+void RecordReader::ReadRecord(ByteReader& piece_reader, PieceState& state) {
+  ByteReader reader = piece_reader;  // Local copies stay in registers.
+  char* text = text_end_;
   const uint32_t tag = reader.ReadTag();
-  const IdView user = reader.ReadId(tag & kIdCodeMask);
-  const auto value_kind = static_cast<ValueKind>(
-      (tag & kValueKindFlag) != 0 ? reader.ReadInteger(kValueKindBits / 8) : 0);
   auto row_count = static_cast<uint16_t>(tag >> kRowCountShift);
   const bool is_packed = row_count == kPackedRowsCode;
-  if (row_count == 0 || is_packed) row_count = static_cast<uint16_t>(reader.ReadInteger(1));
-  RequireValid(row_count > 0, kIngestSubject, "run");
-  batch.runs.push_back({HashedId::Create(user, user.ComputeHash(keys.user), value_kind),
-                        static_cast<uint32_t>(batch.rows.size()), row_count,
-                        static_cast<uint16_t>(stripe)});
+  if (row_count == 0 || is_packed) row_count = static_cast<uint16_t>(reader.ReadTag());
+  if (row_count == 0) {
+    piece_reader = reader;
+    state.stripe = piece_reader.ReadUint32();
+    RequireValid(state.stripe < grid_size_ || state.stripe == kStripeOfHash, kIngestSubject,
+                 "stripe");
+    state.users = IdShape::Decode(piece_reader);
+    state.items = IdShape::Decode(piece_reader);
+    return;
+  }
+  const IdView user = ReadShapedId(reader, tag & kIdCodeMask, state.users, text);
+  if ((tag & kValueKindFlag) != 0) state.value_kind = reader.ReadInteger(kValueKindBits / 8);
+  const uint64_t hash = user.ComputeHash(keys_.user);
+  const auto stripe = static_cast<uint16_t>(
+      state.stripe == kStripeOfHash ? ReduceToRange(hash, grid_size_) : state.stripe);
+  batch_.runs.push_back({HashedId::Create(user, hash, state.value_kind),
+                         static_cast<uint32_t>(batch_.rows.size()), row_count, stripe});
+  batch_.rows.resize(batch_.rows.size() + row_count);
+  const std::span<HashedId> rows = std::span(batch_.rows).last(row_count);
   if (is_packed) {
     piece_reader = reader;
-    batch.rows.resize(batch.rows.size() + row_count);
-    ReadPackedRows(piece_reader, keys.item, std::span(batch.rows).last(row_count));
+    ReadPackedRows(piece_reader, keys_.item, rows);
   } else {
-    for (uint32_t row = 0; row < row_count; ++row) {
+    for (HashedId& row : rows) {
       const uint32_t row_tag = reader.ReadTag();
-      const IdView item = reader.ReadId(row_tag & kIdCodeMask);
-      batch.AppendRow(item, item.ComputeHash(keys.item), ReadValue(reader, row_tag >> kIdCodeBits));
+      const IdView item = ReadShapedId(reader, row_tag & kIdCodeMask, state.items, text);
+      row = HashedId::Create(item, 0,
+                             std::bit_cast<uint32_t>(ReadValue(reader, row_tag >> kIdCodeBits)));
     }
+    // A load of text that was just unpacked would wait for both of its overlapping stores.
+    for (HashedId& row : rows) row.hash = row.GetId().ComputeHash(keys_.item);
     piece_reader = reader;
   }
-  if (HasRecordedTimes(value_kind)) ReadTimes(piece_reader, row_count, batch);
+  text_end_ = text;
+  if (HasRecordedTimes(state.value_kind)) ReadTimes(piece_reader, row_count, state.time, batch_);
 }
 
 }  // namespace dsgd::shuffle

@@ -1,32 +1,41 @@
 // Ratings with their original ids, as they travel to the worker of their user.
 //
-// A piece is a sequence of runs. A run is a tag byte, the user, the value kind unless it is 0, the
-// row count unless the tag holds it, and the rows. A row is a tag byte, the item, and the value in
-// 0, 2 or 4 bytes. The tag may instead announce packed rows (packed_rows.h). A run with
-// HasRecordedTimes ends with the number of its times, which is 1 if all are equal, and the times.
+// A piece is a sequence of runs and settings for one worker. A run is a tag byte, the row count
+// unless the tag holds it, the user, the value kind if it differs from the previous one, and the
+// rows. A row is a tag byte, the item, and the value in 0, 2 or 4 bytes. The tag may instead
+// announce packed rows (packed_rows.h). A run with HasRecordedTimes ends with a code and the
+// differences of its times. A text id is packed by its side's IdShape, or follows twice its length.
+// A setting is an empty run that is followed by the stripe and both shapes of the later runs.
 #pragma once
 
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "engine/grid.h"
 #include "ingest/shuffle/bundle.h"
 #include "ingest/shuffle/byte_stream.h"
+#include "ingest/shuffle/id_shape.h"
 #include "ingest/shuffle/row_batch.h"
 
 namespace dsgd::shuffle {
 
-// Collects records by stripe and sends them to the stripes' workers in large bundles.
+inline constexpr uint32_t kStripeOfHash = UINT32_MAX;
+
+// Collects records by the worker of their stripe, and sends them in large bundles.
 class RecordWriter {
  public:
   RecordWriter(const Grid& grid, const Outbox& outbox);
 
-  // `rows` and `times` are those of `run`, as in a RowBatch. Hashes are not used.
+  // `rows` and `times` are those of `run`, as in a RowBatch. Its stripe is that of its user's hash.
   void AppendRun(const RowRun& run, std::span<const HashedId> rows,
-                 std::span<const RowTime> times = {});
+                 std::span<const RowTime> times = {}) {
+    WriteRun(run, rows, times, kStripeOfHash);
+  }
 
   // Appends any number of `rows`, which have a `value` and an `item` for get_item_id.
   template <typename Row, typename GetItemId>
@@ -39,17 +48,44 @@ class RecordWriter {
       for (const Row& row : rows.subspan(first, count)) {
         run_rows_.AppendRow(get_item_id(row.item), 0, row.value);
       }
-      AppendRun({HashedId::Create(user, 0, value_kind), 0, count, static_cast<uint16_t>(stripe)},
-                run_rows_.rows);
+      WriteRun({HashedId::Create(user, 0, value_kind), 0, count, static_cast<uint16_t>(stripe)},
+               run_rows_.rows, {}, stripe);
     }
   }
 
   void Flush();
 
  private:
+  // Adapts a shape to the ids of one side.
+  struct ShapeLearner {
+    // Returns whether it has changed the shape for `text`, which the shape does not match.
+    bool AdaptShape(std::string_view text);
+
+    IdShape shape;
+    int64_t lead = 0;  // Of the ids that the shape has matched over the others.
+  };
+  struct Stream {
+    ByteWriter bytes;
+    // What the reader knows at the end of `bytes`.
+    uint32_t stripe = kStripeOfHash;
+    uint32_t shape_version = 0;
+    ValueKind value_kind = 0;
+    RowTime time = 0;
+  };
+
+  void WriteRun(const RowRun& run, std::span<const HashedId> rows, std::span<const RowTime> times,
+                uint32_t stripe);
+  // Returns null if it has changed a shape instead.
+  char* TryWriteIds(const RowRun& run, std::span<const HashedId> rows, bool is_packed,
+                    bool has_value_kind, bool may_adapt, char* output);
+
   Grid grid_;
   const Outbox& outbox_;
-  std::vector<ByteWriter> streams_;  // By stripe.
+  std::vector<uint16_t> segments_;  // By stripe.
+  std::vector<Stream> streams_;     // By segment.
+  ShapeLearner users_;
+  ShapeLearner items_;
+  uint32_t shape_version_ = 0;
   RowBatch run_rows_;
   size_t buffered_bytes_ = 0;
   size_t flush_bytes_;
@@ -60,7 +96,36 @@ struct HashKeys {
   uint64_t item;
 };
 
-// Appends the next run of a piece of `stripe` to `batch`. Throws kCorruption.
-void ReadRun(ByteReader& piece_reader, uint32_t stripe, HashKeys keys, RowBatch& batch);
+// Decodes pieces into a batch, whose ids refer to the pieces and to this object. Throws
+// kCorruption.
+class RecordReader {
+ public:
+  using BatchConsumer = std::function<void(const RowBatch&)>;
+
+  RecordReader(uint32_t grid_size, HashKeys keys, BatchConsumer consume);
+
+  // Passes on each full batch.
+  void ReadPiece(std::string_view piece);
+  // Passes on the other rows.
+  void Flush();
+
+ private:
+  struct PieceState {
+    uint32_t stripe = kStripeOfHash;
+    IdShape users;
+    IdShape items;
+    ValueKind value_kind = 0;
+    RowTime time = 0;
+  };
+
+  void ReadRecord(ByteReader& piece_reader, PieceState& state);
+
+  const uint32_t grid_size_;
+  const HashKeys keys_;
+  const BatchConsumer consume_;
+  RowBatch batch_;
+  std::unique_ptr<char[]> text_;  // Of the batch's packed ids.
+  char* text_end_ = nullptr;
+};
 
 }  // namespace dsgd::shuffle

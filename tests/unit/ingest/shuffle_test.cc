@@ -216,10 +216,11 @@ size_t ExpectRoundTrip(const std::vector<uint64_t>& items, const std::vector<flo
   RowBatch read;
   size_t byte_count = 0;
   const Outbox outbox = [&](std::vector<Bundle> bundles) {
-    ByteReader reader(UnpackBundles({bundles[0].bytes}, 0, 1)[0][0].AsText());
-    byte_count = reader.GetRemainingBytes().size();
-    ReadRun(reader, 0, {}, read);
-    EXPECT_TRUE(reader.IsAtEnd());
+    const Buffer piece = UnpackBundles({bundles[0].bytes}, 0, 1)[0][0];
+    byte_count = piece.size();
+    RecordReader reader(1, {}, [&](const RowBatch& batch) { read = batch; });
+    reader.ReadPiece(piece.AsText());
+    reader.Flush();
   };
   RecordWriter writer({1, 1}, outbox);
   writer.AppendRun({HashedId::Create(IdView::FromSigned(-3), 0, kValidationSeries | kWeightSum), 0,
@@ -251,6 +252,83 @@ TEST(RecordTest, PacksTheRunsOfSmallIntegers) {
   std::ranges::generate(items, [&] { return random() % 1'000'000; });
   std::ranges::generate(stars, [&] { return static_cast<float>(1 + random() % 5); });
   EXPECT_LT(ExpectRoundTrip(items, stars), 2.3 * kMaxRunLength);
+}
+
+using TextRow = std::tuple<std::string, std::string, RowTime>;
+
+// Sends each row as a run to one of three workers, and returns the bytes per row.
+double ExpectRoundTrip(std::vector<TextRow> rows) {
+  const Grid grid = {7, 3};
+  std::vector<TextRow> read_rows;
+  size_t byte_count = 0;
+  const Outbox outbox = [&](const std::vector<Bundle>& bundles) {
+    for (const auto& [worker, bytes] : bundles) {
+      byte_count += bytes.size();
+      RecordReader reader(grid.size, {1, 2}, [&](const RowBatch& batch) {
+        for (const RowRun& run : batch.runs) {
+          EXPECT_EQ(grid.GetSegment(run.stripe), worker);
+          read_rows.emplace_back(run.user.GetId().ToText(), batch.GetRows(run)[0].GetId().ToText(),
+                                 batch.GetTimes(run)[0]);
+        }
+      });
+      reader.ReadPiece(UnpackBundles({bytes}, grid.GetFirstStripe(worker), 1)[0][0].AsText());
+      reader.Flush();
+    }
+  };
+  RecordWriter writer(grid, outbox);
+  for (const auto& [user, item, time] : rows) {
+    const uint64_t hash = IdView::FromText(user).ComputeHash(1);
+    const HashedId row = HashedId::Create(IdView::FromText(item), 0, std::bit_cast<uint32_t>(1.F));
+    writer.AppendRun(
+        {HashedId::Create(IdView::FromText(user), hash, kRecordedRows | kRecordedTimes), 0, 1,
+         static_cast<uint16_t>(ReduceToRange(hash, grid.size))},
+        {&row, 1}, {&time, 1});
+  }
+  writer.Flush();
+  std::ranges::sort(rows);
+  std::ranges::sort(read_rows);
+  EXPECT_TRUE(read_rows == rows);
+  return static_cast<double>(byte_count) / static_cast<double>(rows.size());
+}
+
+// Replaces each '*' of `pattern` by a character of `alphabet`.
+std::string DrawText(std::string pattern, std::string_view alphabet, std::mt19937_64& random) {
+  for (char& character : pattern) {
+    if (character == '*') character = alphabet[random() % alphabet.size()];
+  }
+  return pattern;
+}
+
+TEST(RecordTest, PacksUuidsPrefixedIdsAndSeconds) {
+  constexpr std::string_view kDigits =
+      "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
+  std::mt19937_64 random(1);
+  std::vector<TextRow> rows = {{"a user of another length", "an item of another length", 0}};
+  for (RowTime second = 1'800'000'000; rows.size() < 100'000; second += random() % 2) {
+    rows.emplace_back(
+        DrawText("********-****-4***-****-************", kDigits.substr(0, 16), random),
+        DrawText("track:" + std::string(22, '*'), kDigits, random), second * 1'000'000);
+  }
+  EXPECT_LT(ExpectRoundTrip(rows), 16 + 17 + 4.5);
+}
+
+TEST(RecordTest, KeepsTextOfAnyLengthAndAlphabetAndAnyTime) {
+  std::string all_bytes(256, 0);
+  std::iota(all_bytes.begin(), all_bytes.end(), 0);
+  std::mt19937_64 random(1);
+  for (size_t length = 1; length < 70; ++length) {
+    std::vector<TextRow> rows;
+    while (rows.size() < 700) {
+      const size_t first = rows.size() < 300 ? '0' : random() % 2 * 32;
+      const std::string_view alphabet =
+          std::string_view(all_bytes).substr(first, 2 + random() % (rows.size() / 3 + 1));
+      const size_t item_length = rows.size() % 400 < 30 ? random() % 80 + 1 : length;
+      rows.emplace_back(DrawText(std::string(length, '*'), alphabet, random),
+                        DrawText(std::string(item_length, '*'), alphabet, random),
+                        static_cast<RowTime>(random()) >> random() % 64);
+    }
+    ExpectRoundTrip(rows);
+  }
 }
 
 TEST(SplitDispatcherTest, GivesMostSplitsToTheWorkersThatAsk) {
@@ -370,7 +448,7 @@ TEST(RatingGroupTest, SurvivesRandomRecords) {
     PairStore store(0, 1, {}, item_table);
     try {
       SendPieces({{0, 0, bytes}},
-                 [&](std::vector<Bundle> sent) { store.AddBundles({sent[0].bytes}); });
+                 [&](std::vector<Bundle> sent) { store.AddBundles({sent[0].bytes}, 1); });
       store.Seal();
       const RatingGroup group = store.TakeGroup(0);
       EXPECT_LE(group.training.GetRatingCount() + group.validation.GetRatingCount(),
