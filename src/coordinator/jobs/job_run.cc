@@ -533,7 +533,8 @@ class JobRun::State {
     if (AwaitsShard()) result.shard_missing_since = attempt_->controller.GetShardOutageStart();
     if (std::exchange(is_finished_, true)) return;
     CommitInBatches(context_.store, context_.speeds.RecordJob(context_.membership.GetNodes(),
-                                                              monitor_.GetTrainingTotals()));
+                                                              monitor_.GetTrainingTotals(),
+                                                              state_.reused_partition_count() > 0));
     context_.loop.Post(scope_.Bind(
         [on_finished = on_finished_, result = std::move(result)] { on_finished(result); }));
   }

@@ -16,9 +16,12 @@ constexpr const char* kSpeedsKey = "catalog/speeds";
 constexpr double kSpeedScale = 100;  // Node.speed of one median CPU.
 // A measured speed within this factor of the median may be noise.
 constexpr double kSpeedTolerance = 1.25;
-// Moving every worker's cached partitions takes about this part of a large night
-// (journal/design/partition-cache.md).
-constexpr double kMaxShareRatio = 1.15;
+constexpr double kMaxShareRatio = 1.15;  // Smaller changes of a worker's share are ignored.
+// Moving every worker's cached partitions and shards takes about this part of a large night's
+// training (journal/design/partition-cache.md).
+constexpr double kMoveCost = 0.3;
+// A job cannot show what a worker that it left out would have gained.
+constexpr double kMinRegretPerJob = kMoveCost / 14;
 // A job in which a worker was busy for this long weighs as much as all earlier ones.
 constexpr double kPriorSeconds = 10;
 constexpr double kMinFactor = 0.25;
@@ -81,12 +84,24 @@ std::vector<uint32_t> ComputeSpeeds(const Factors& factors,
   return speeds;
 }
 
+// Returns the time of the slowest worker, which has the speed `rates` times its nominal one.
+double ComputePeakTime(const Factors& factors, const std::vector<const NodeRecord*>& workers,
+                       const std::vector<double>& rates) {
+  const std::vector<double> nominal_speeds = ComputeNominalSpeeds(workers);
+  const std::vector<uint32_t> speeds = ComputeSpeeds(factors, workers);
+  double peak_time = 0;
+  for (size_t index = 0; index < workers.size(); ++index)
+    peak_time = std::max(peak_time, speeds[index] / (nominal_speeds[index] * rates[index]));
+  return peak_time / std::reduce(speeds.begin(), speeds.end(), 0.0);
+}
+
 }  // namespace
 
 WorkerSpeeds::WorkerSpeeds(const KeyValueMap& snapshot) {
   LoadRecords(snapshot, kSpeedsKey, [this](const Json& record) {
     record.at("factors").get_to(factors_);
     planned_factors_ = record.value("planned_factors", factors_);
+    regret_ = record.value("regret", 0.0);
   });
 }
 
@@ -112,7 +127,8 @@ bool WorkerSpeeds::ShouldReplan(const std::vector<const NodeRecord*>& workers) c
 // A part of a worker's time does not shrink with its segments. The next job shows that as a lower
 // speed, so successive jobs approach equal busy times without a model of that part.
 std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeRecord>& nodes,
-                                               const TrainingTotalsByWorker& totals) {
+                                               const TrainingTotalsByWorker& totals,
+                                               bool has_reused_partitions) {
   std::map<uint32_t, HostTotals> host_totals;
   for (const auto& [name, node] : nodes) {
     HostTotals& total = host_totals[node.identity.GetHostId()];
@@ -140,6 +156,13 @@ std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeR
     rates.push_back(total.blocks_per_cpu * identity.capacity.cpu_count / total.busy_seconds /
                     speed);
   }
+  // The factors are still those of the earlier jobs, so noise in this one favors neither plan.
+  if (const double ratio = ComputePeakTime(planned_factors_, workers, rates) /
+                           ComputePeakTime(factors_, workers, rates);
+      std::isfinite(ratio)) {
+    regret_ = std::max(0.0, regret_ + ratio - 1);
+  }
+  regret_ += kMinRegretPerJob;
   const double median_rate = ComputeMedian(rates);
   for (size_t index = 0; index < workers.size(); ++index) {
     const std::string& name = workers[index]->identity.name;
@@ -158,9 +181,15 @@ std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeR
   }
   std::erase_if(planned_factors_,
                 [&](const auto& entry) { return !factors_.contains(entry.first); });
-  if (ShouldReplan(workers)) planned_factors_ = factors_;
-  return {
-      {kSpeedsKey, EncodeRecord({{"factors", factors_}, {"planned_factors", planned_factors_}})}};
+  if (!ShouldReplan(workers)) {
+    regret_ = 0;
+  } else if (!has_reused_partitions || regret_ >= kMoveCost) {
+    planned_factors_ = factors_;
+    regret_ = 0;
+  }
+  return {{kSpeedsKey, EncodeRecord({{"factors", factors_},
+                                     {"planned_factors", planned_factors_},
+                                     {"regret", regret_}})}};
 }
 
 }  // namespace dsgd

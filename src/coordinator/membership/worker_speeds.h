@@ -29,7 +29,8 @@ class WorkerSpeeds {
   // Learns from one job, with one factor for all workers of a host, and forgets the workers that
   // are not in `nodes`. Returns the writes that preserve the result for later leaders.
   std::vector<MetaWrite> RecordJob(const std::map<std::string, NodeRecord>& nodes,
-                                   const TrainingTotalsByWorker& totals);
+                                   const TrainingTotalsByWorker& totals,
+                                   bool has_reused_partitions);
 
  private:
   bool ShouldReplan(const std::vector<const NodeRecord*>& workers) const;
@@ -37,6 +38,8 @@ class WorkerSpeeds {
   // By name: the speed in earlier jobs, over the speed that the worker's processors suggest.
   std::map<std::string, double> factors_;
   std::map<std::string, double> planned_factors_;  // Those at the last step.
+  // The time, in jobs, that the learned speeds would have saved since then.
+  double regret_ = 0;
 };
 
 }  // namespace dsgd

@@ -59,6 +59,7 @@ std::optional<Snapshot> SendSnapshotParts(const Snapshot& snapshot, const CacheP
                                           const std::function<void()>& before_send,
                                           const Outbox& outbox) {
   std::optional<Snapshot> own_part;
+  std::vector<std::pair<uint32_t, Snapshot>> sent_parts;  // With their workers.
   const CachePlan::Source& planned = plan.sources(static_cast<int>(source));
   for (uint32_t worker = 0; worker < grid.segment_count; ++worker) {
     const HashRange users =
@@ -72,13 +73,20 @@ std::optional<Snapshot> SendSnapshotParts(const Snapshot& snapshot, const CacheP
     });
     if (worker == planned.worker()) {
       own_part = std::move(part);
-      continue;
+    } else {
+      sent_parts.emplace_back(worker, std::move(part));
     }
-    SendPart(std::move(part), executor, [&](PieceKind kind, std::string_view bytes) {
-      before_send();
-      SendPieces({{worker, kFirstSnapshotKey + source * kPieceKindCount + kind, bytes}}, outbox);
-    });
   }
+  // One connection carries only a part of the link's rate.
+  RunParallelFor(executor, sent_parts.size(), [&](size_t index) {
+    const uint32_t worker = sent_parts[index].first;
+    SendPart(std::move(sent_parts[index].second), executor,
+             [&](PieceKind kind, std::string_view bytes) {
+               before_send();
+               SendPieces({{worker, kFirstSnapshotKey + source * kPieceKindCount + kind, bytes}},
+                          outbox);
+             });
+  });
   return own_part;
 }
 
