@@ -136,6 +136,12 @@ uint32_t GetMinSpareCount(size_t worker_count) {
   return count == 0 ? 0 : std::max(2U, count);
 }
 
+uint32_t CountSegmentWorkers(std::span<const uint32_t> speeds) {
+  const auto spare = std::ranges::find(speeds, 0U);
+  if (spare == speeds.begin()) return speeds.size();
+  return spare - speeds.begin() - (spare == speeds.end() ? GetMinSpareCount(speeds.size()) : 0);
+}
+
 Grid PlanSegments(uint32_t grid_size, std::span<const uint32_t> speeds, uint32_t replica_count) {
   const auto worker_count = static_cast<uint32_t>(speeds.size());
   if (worker_count == 0 || worker_count >= grid_size || speeds.front() == 0) {
@@ -146,12 +152,9 @@ Grid PlanSegments(uint32_t grid_size, std::span<const uint32_t> speeds, uint32_t
     return (is_scaled ? ScaleDivision : DivideStripes)(
         grid_size, speeds.first(worker_count - spare_count), replica_count);
   };
-  if (const auto spare = std::ranges::find(speeds, 0U); spare != speeds.end()) {
-    return plan_grid(static_cast<uint32_t>(speeds.end() - spare));
-  }
-  const uint32_t min_spare_count = GetMinSpareCount(worker_count);
+  const uint32_t min_spare_count = worker_count - CountSegmentWorkers(speeds);
   Grid grid = plan_grid(min_spare_count);
-  if (min_spare_count == 0 || is_scaled) return grid;
+  if (min_spare_count == 0 || is_scaled || std::ranges::count(speeds, 0U) > 0) return grid;
   // Stripes are whole, so further spares are often free.
   const double max_load = kMaxSpareCost * ComputePeakLoad(grid, speeds, replica_count);
   for (uint32_t spare_count = worker_count / kWorkersPerOptionalSpare;

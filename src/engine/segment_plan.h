@@ -13,6 +13,9 @@ namespace dsgd {
 // a spare, some workers hold an additional segment and set the pace.
 uint32_t GetMinSpareCount(size_t worker_count);
 
+// Returns the number of workers before those that are spares in every large grid.
+uint32_t CountSegmentWorkers(std::span<const uint32_t> speeds);
+
 // Worker i will hold the `replica_count` segments from i. The plan minimizes the most stripes per
 // speed on any worker. The segments are equal unless that gains at least 5%, or if the first speed
 // is 0. A later speed of 0 selects the spares: that worker and all after it.

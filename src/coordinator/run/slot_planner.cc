@@ -5,6 +5,10 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
+#include <tuple>
+
+#include "engine/segment_plan.h"
 
 namespace dsgd {
 namespace {
@@ -87,7 +91,8 @@ Duration SlotPlanner::ComputeReturnTimeout() const {
   const std::vector<Node> candidates = workers_.ListHealthyWorkers();
   bool is_worker_absent = false;
   uint64_t snapshot_bytes = 0;
-  for (const SlotHost& host : hosts_) {
+  for (const SlotHost& host :
+       hosts_ | std::views::take(CountSegmentWorkers(ListSpeeds(placement_)))) {
     const Node& node = GetNode(placement_, host.node);
     is_worker_absent |=
         IsLost(host) && std::ranges::count(candidates, node.name(), &Node::name) == 0;
@@ -102,6 +107,8 @@ Duration SlotPlanner::ComputeReturnTimeout() const {
 std::variant<std::monostate, Placement, AttemptEnd> SlotPlanner::MoveLostSlots() const {
   std::vector<uint32_t> lost_slots;
   std::map<uint64_t, size_t> slot_counts;  // By incarnation.
+  std::set<uint64_t> building_hosts;
+  const uint32_t first_spare_slot = CountSegmentWorkers(ListSpeeds(placement_));
   for (uint32_t slot = 0; slot < hosts_.size(); ++slot) {
     const Node& node = GetNode(placement_, hosts_[slot].node);
     if (IsLost(hosts_[slot])) {
@@ -112,6 +119,7 @@ std::variant<std::monostate, Placement, AttemptEnd> SlotPlanner::MoveLostSlots()
                       node.name())};
     } else {
       ++slot_counts[node.incarnation()];
+      if (slot < first_spare_slot) building_hosts.insert(node.incarnation());
     }
   }
   if (lost_slots.empty()) return {};
@@ -124,7 +132,8 @@ std::variant<std::monostate, Placement, AttemptEnd> SlotPlanner::MoveLostSlots()
   for (const uint32_t slot : lost_slots) {
     const std::string& name = GetNode(placement_, hosts_[slot].node).name();
     const auto host = std::ranges::min_element(candidates, {}, [&](const Node& node) {
-      return std::pair(slot_counts[node.incarnation()], node.name() != name);
+      return std::tuple(slot_counts[node.incarnation()],
+                        building_hosts.contains(node.incarnation()), node.name() != name);
     });
     const size_t slot_count =
         host == candidates.end() ? SIZE_MAX : slot_counts[host->incarnation()]++;

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <utility>
 
 #include "base/json.h"
+#include "engine/segment_plan.h"
 #include "ingest/cache/snapshot.h"
 #include "model/pass.h"
 #include "model/schedule/warm_start.h"
@@ -91,8 +93,13 @@ void IngestHost::DisconnectFormerHosts(uint64_t previous_generation) {
 IngestSpec IngestHost::CreateSpec(uint32_t index) const {
   const proto::job::RunDefinition& definition = context_.definition;
   // A slot that joins another one has room for its own segment, in its share of the memory.
+  // The slot of a spare builds none.
+  const auto building_count =
+      std::ranges::count(hosts_ | std::views::take(CountSegmentWorkers(ListSpeeds(*placement_))),
+                         hosts_[index].node, &SlotHost::node);
   const uint64_t memory_limit_bytes =
-      context_.worker.GetJobMemoryLimit(definition.transfer_bytes()) / assigned_count_;
+      context_.worker.GetJobMemoryLimit(definition.transfer_bytes()) /
+      std::max<size_t>(building_count, 1);
   const auto previous_count = static_cast<uint32_t>(definition.previous_shards_size());
   const auto alignment_count = static_cast<uint32_t>(definition.alignment_shards_size());
   const auto input = ParseJsonText(definition.input_json()).get<InputOptions>();

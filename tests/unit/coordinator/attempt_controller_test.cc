@@ -102,6 +102,17 @@ TEST_F(AttemptControllerTest, ALostSlotWaitsForTheWorkerThatHasItsSnapshot) {
   EXPECT_EQ(get_new_host(PlanStep()), "worker-2");
 }
 
+TEST_F(AttemptControllerTest, ALostSlotGoesToASpare) {
+  workers = FakeWorkers(100);
+  for (FakeWorkers::Worker& worker : workers.processes) {
+    worker.node.set_speed(100);
+    worker.status.set_ingest_state(WorkerView::Status::RUNNING);
+  }
+  StartAttempt();
+  SetHealth({50}, NodeHealth::kGone);
+  EXPECT_GE(std::get<NewPlacement>(PlanStep()).state.placement().slot_moves(0).node(), 98);
+}
+
 TEST_F(AttemptControllerTest, ARestartWaitsOnlyIfMostWorkersAreMissing) {
   StartTraining();
   EndCurrentAttempt();
