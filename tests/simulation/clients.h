@@ -21,6 +21,7 @@ class Clients {
   void Start();
   // Repeats `request` until a coordinator, which may be a deposed one, answers it in time.
   void Call(const Request& request, const Coordinator::Reply& on_reply);
+  void Cancel(const std::string& job_id);
   void SetDraining(const std::string& name, bool is_draining,
                    const std::function<void()>& on_reply);
 
@@ -38,7 +39,6 @@ class Clients {
 
  private:
   void Submit(const JobPlan& job);
-  void Cancel(const std::string& job_id);
   void PollJob(const std::string& job_id, uint64_t revision);
   void CheckStatus(const Json& status);
   void ScheduleCandidateRequests(const Json& status);

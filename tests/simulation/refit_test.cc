@@ -87,6 +87,29 @@ TEST(Refit, ASampledHoldoutContinuesAfterACrashOfTwoReplicas) {
   }
 }
 
+// The pass of the last epoch adds the users' copies, which the checkpoint before it lacks.
+TEST(Refit, ASampledHoldoutResumesAfterASuspensionBeforeEachEpoch) {
+  std::set<uint32_t> checkpoint_epochs;
+  for (uint32_t epoch = 1; epoch <= kValidatedEpochCount; ++epoch) {
+    ExpectScriptToPass(
+        [&](Script& script) {
+          script.WaitForTimer(proto::run::RunState::TRAIN);
+          script.WaitForEpoch(epoch - 1);
+          script.SubmitJob(1);
+          const Json status = script.WaitForJob();
+          checkpoint_epochs.insert(status.at("checkpoint_epoch").get<uint32_t>());
+          EXPECT_LE(status.at("checkpoint_epoch"), epoch);
+        },
+        [](Scenario& scenario) {
+          EnableSampledHoldout(scenario);
+          scenario.jobs.front().request.checkpoint_interval_seconds = 3600;
+          AddScriptedJob(scenario, "urgent", /*priority=*/1);
+        });
+  }
+  EXPECT_TRUE(checkpoint_epochs.contains(1) &&
+              checkpoint_epochs.contains(kValidatedEpochCount - 1));
+}
+
 // Only an owner ranks, so a promoted standby must rank a pass that it has finished before.
 TEST(Refit, RanksAllItemsAfterACrashOfAnOwnerInTheLastPass) {
   ExpectScriptToPass(

@@ -36,6 +36,15 @@ void SimplifyScenario(Scenario& scenario) {
   job.request.quality_gate = {};
 }
 
+JobRequest& AddScriptedJob(Scenario& scenario, const std::string& model, int32_t priority) {
+  JobPlan& job = scenario.jobs.emplace_back(JobPlan{scenario.jobs.front().request, 4min});
+  job.request.request_id = fmt::format("request-{}", scenario.jobs.size());
+  job.request.model = model;
+  job.request.priority = priority;
+  job.request.options.seed += scenario.jobs.size();
+  return job.request;
+}
+
 void Script::WaitUntil(const std::function<bool()>& is_reached,
                        const std::string& description) const {
   cluster.simulator.RunUntil([&] { return is_reached() || !record.violations.empty(); },
@@ -70,6 +79,12 @@ Json Script::CallLeader(const std::function<void(Coordinator&, Coordinator::Repl
        [reply](const CoordinatorResult& result) { *reply = std::get<Json>(result); });
   WaitUntil([&] { return reply->has_value(); }, "a reply");
   return **reply;
+}
+
+Json Script::SubmitJob(size_t index) const {
+  return CallLeader([&](Coordinator& coordinator, Coordinator::Reply reply) {
+    coordinator.SubmitJob(cluster.scenario.jobs.at(index).request, std::move(reply));
+  });
 }
 
 Json Script::GetStatus() const {

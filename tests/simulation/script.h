@@ -12,7 +12,8 @@
 
 namespace dsgd {
 
-// The scenario has one job. A method throws Error if its wait times out or the job has no status.
+// "The job" is the scenario's first. A method throws Error if its wait times out or the job has no
+// status.
 struct Script {
   void RunFor(Duration duration) const { cluster.simulator.RunFor(duration); }
   // Returns at the first event after which `is_reached` holds.
@@ -24,6 +25,8 @@ struct Script {
   Json WaitForJob() const;
 
   Json CallLeader(const std::function<void(Coordinator&, Coordinator::Reply)>& call) const;
+  // Submits a job of the scenario, unless that has been done, and returns its status.
+  Json SubmitJob(size_t index) const;
   // Returns the status as the leader reports it.
   Json GetStatus() const;
   Json GetClusterStatus() const;
@@ -36,10 +39,13 @@ struct Script {
   const StoreHistory& history;
   FaultInjector& faults;
   SimulationRecord& record;
+  Clients& clients;
 };
 
 // Leaves six workers, one job and no fault.
 void SimplifyScenario(Scenario& scenario);
+// Adds a variant of the first job for Script::SubmitJob. The clients repeat its request much later.
+JobRequest& AddScriptedJob(Scenario& scenario, const std::string& model, int32_t priority);
 
 // Runs `script` under several seeds, which vary the delays and the ratings, on six workers with one
 // job and no other fault. Expects every promise to hold.

@@ -56,7 +56,7 @@ class Simulation {
     clients_.Start();
     faults_.Start();
     if (run_script) {
-      Script script{cluster_, history_, faults_, record_};
+      Script script{cluster_, history_, faults_, record_, clients_};
       run_script(script);
     }
     const bool have_jobs_finished = WaitUntil(

@@ -307,7 +307,10 @@ void TraceChecker::ObserveCommand(const Packet& packet) {
                                                        packet.attachments.at(0).AsText()));
   }
   const bool is_held = command.kind() == proto::job::Command::SAVE_PASS;
-  if (is_held) faults_.Signal(Trigger::kCheckpoint, "");
+  if (is_held) {
+    record_.CountPath("pass held for a suspension");
+    faults_.Signal(Trigger::kCheckpoint, "");
+  }
   if (command.kind() != proto::job::Command::START_PASS && !is_held) return;
   PassSpec pass = PassSpec::Decode(packet.attachments.at(0));
   auto& passes = runs_[GetRunOrder(command.run())].passes;
@@ -577,6 +580,19 @@ void TraceChecker::CheckNewStandbys(const Placement& previous, const RunState& s
   }
 }
 
+bool TraceChecker::IsCheckpointUnavailable(const RunState& state) const {
+  const auto is_unavailable = [this](const Digest& blob) {
+    return std::ranges::none_of(cluster_.nodes, [&](const auto& entry) {
+      return failures_.IsAvailable(entry.first) &&
+             !entry.second.disk.ReadDurableContent(blob.ToHex() + ".blob").empty();
+    });
+  };
+  return state.has_resumed_checkpoint() &&
+         std::ranges::any_of(
+             ListCheckpointBlobs(state.resumed_checkpoint(), /*includes_pass=*/true),
+             is_unavailable);
+}
+
 void TraceChecker::CheckRestart(const RunState& previous) {
   if (faults_.TakeRowCorruption()) return record_.CountPath("restart after a digest mismatch");
   const size_t failure_count = failures_.CountWorkerFailures();
@@ -592,6 +608,8 @@ void TraceChecker::CheckRestart(const RunState& previous) {
         insufficient_worker_counts_.insert(worker_count).second) {
       return;
     }
+    // The holders of a suspended job's checkpoint may have failed while it had no workers.
+    if (previous.suspension_count() > 0 && IsCheckpointUnavailable(previous)) return;
     return record_.Require(has_faulty_worker || failure_count + failures_.CountDiskFailures() > 0,
                            "P4: ingest restarts without a failure");
   }
