@@ -26,18 +26,42 @@ void MeteredNetwork::Send(const Address& peer, Channel channel, Packet packet,
   Link& link = links_[peer];
   link.AdvanceTo(clock_.GetTime());
   ++link.undelivered_counts[channel];
-  link.sent_bytes += packet.header.size();
-  for (const Buffer& attachment : packet.attachments) link.sent_bytes += attachment.size();
-  network_.Send(peer, channel, std::move(packet),
-                scope_.Bind([this, &link, channel, on_delivered = std::move(on_delivered)] {
-                  ConfirmPacket(link, channel);
-                  if (on_delivered) on_delivered();
-                }));
+  AdvanceBusyTime();
+  ++undelivered_count_;
+  uint64_t byte_count = packet.header.size();
+  for (const Buffer& attachment : packet.attachments) byte_count += attachment.size();
+  link.sent_bytes += byte_count;
+  network_.Send(
+      peer, channel, std::move(packet),
+      scope_.Bind([this, &link, channel, byte_count, on_delivered = std::move(on_delivered)] {
+        ConfirmPacket(link, channel, byte_count);
+        if (on_delivered) on_delivered();
+      }));
 }
 
-void MeteredNetwork::ConfirmPacket(Link& link, Channel channel) {
+void MeteredNetwork::ConfirmPacket(Link& link, Channel channel, uint64_t byte_count) {
   link.AdvanceTo(clock_.GetTime());
   if (--link.undelivered_counts.at(channel) == 0) link.undelivered_counts.erase(channel);
+  AdvanceBusyTime();
+  --undelivered_count_;
+  delivered_bytes_ += byte_count;
+  if (busy_time_ > Duration::zero()) {
+    peak_rate_ =
+        std::max(peak_rate_, static_cast<double>(delivered_bytes_) / ToSeconds(busy_time_));
+  }
+}
+
+void MeteredNetwork::AdvanceBusyTime() {
+  const TimePoint now = clock_.GetTime();
+  if (undelivered_count_ > 0) busy_time_ += now - updated_at_;
+  updated_at_ = now;
+}
+
+void MeteredNetwork::ResetRate() {
+  updated_at_ = clock_.GetTime();
+  delivered_bytes_ = 0;
+  busy_time_ = {};
+  peak_rate_ = 0;
 }
 
 void MeteredNetwork::Disconnect(const Address& peer, Channel channel) {
@@ -47,7 +71,9 @@ void MeteredNetwork::Disconnect(const Address& peer, Channel channel) {
   // The unreported usage belongs to an attempt or a placement that has ended.
   Link& link = entry->second;
   link.AdvanceTo(clock_.GetTime());
-  link.undelivered_counts.erase(channel);
+  AdvanceBusyTime();
+  if (const auto counts = link.undelivered_counts.extract(channel))
+    undelivered_count_ -= counts.mapped();
   link.sent_bytes = 0;
   link.busy_time = {};
 }

@@ -42,6 +42,11 @@ class MeteredNetwork : public Network {
   // measurement. The usage of other links accumulates until a later call returns it.
   std::vector<LinkUsage> TakeBusiestLinks(size_t max_count);
 
+  // Returns the highest rate, in bytes per second, that the deliveries since ResetRate have had
+  // over all the time with an undelivered packet. It is a lower bound of what the worker can send.
+  double GetPeakRate() const { return peak_rate_; }
+  void ResetRate();
+
  private:
   struct Link {
     // Adds the time since the previous call to busy_time if a packet was undelivered.
@@ -53,11 +58,18 @@ class MeteredNetwork : public Network {
     Duration busy_time{};
   };
 
-  void ConfirmPacket(Link& link, Channel channel);
+  void ConfirmPacket(Link& link, Channel channel, uint64_t byte_count);
+  void AdvanceBusyTime();
 
   Network& network_;
   EventLoop& clock_;
   std::map<Address, Link> links_;
+  // Of all links together.
+  size_t undelivered_count_ = 0;
+  TimePoint updated_at_;
+  uint64_t delivered_bytes_ = 0;
+  Duration busy_time_{};
+  double peak_rate_ = 0;
   CallbackScope scope_;
 };
 

@@ -20,6 +20,17 @@ void ExtendLease(std::string& header) {
 
 }  // namespace
 
+void ChangeReports(Packet& bundle, const std::function<void(proto::job::Report&)>& change_report) {
+  ChangeHeaders(bundle, [&](std::string& header) {
+    auto payload = ParseProto<proto::link::Payload>(header);
+    if (static_cast<Topic>(payload.topic()) != Topic::kJob) return;
+    auto report = ParseProto<proto::job::Report>(payload.header());
+    change_report(report);
+    payload.set_header(report.SerializeAsString());
+    header = payload.SerializeAsString();
+  });
+}
+
 BugPlanter::BugPlanter(PlantedBug bug, SimulatedCluster& cluster, TraceChecker& trace)
     : bug_(bug), trace_(trace) {
   cluster.etcd.ignores_term = bug == PlantedBug::kNoTermCheck;
@@ -32,7 +43,7 @@ void BugPlanter::ChangeDelivery(const Address& receiver, Channel channel, Packet
        bug_ == PlantedBug::kNoColumnOrder || bug_ == PlantedBug::kNoThirdCopy)) {
     ChangePeerMessage(receiver, packet);
   } else if (channel == Channel::kToCoordinator && bug_ == PlantedBug::kNoDigestComparison) {
-    ChangeHeaders(packet, std::bind_front(&BugPlanter::ChangeReport, this));
+    ChangeReports(packet, std::bind_front(&BugPlanter::ChangeReport, this));
   } else if (channel == Channel::kHeartbeatReply && bug_ == PlantedBug::kNoLease) {
     ChangeHeaders(packet, ExtendLease);
   }
@@ -63,10 +74,7 @@ void BugPlanter::ChangePeerMessage(const Address& receiver, Packet& packet) {
   packet.header = message.SerializeAsString();
 }
 
-void BugPlanter::ChangeReport(std::string& header) {
-  auto payload = ParseProto<proto::link::Payload>(header);
-  if (static_cast<Topic>(payload.topic()) != Topic::kJob) return;
-  auto report = ParseProto<proto::job::Report>(payload.header());
+void BugPlanter::ChangeReport(proto::job::Report& report) {
   if (report.has_pass_report()) report.mutable_pass_report()->set_digest(0);
   if (report.has_saved_shards()) {
     proto::job::SavedShards& shards = *report.mutable_saved_shards();
@@ -74,8 +82,6 @@ void BugPlanter::ChangeReport(std::string& header) {
                  .try_emplace({GetRunOrder(report.run()), shards.pass(), shards.segment()}, shards)
                  .first->second;
   }
-  payload.set_header(report.SerializeAsString());
-  header = payload.SerializeAsString();
 }
 
 }  // namespace dsgd

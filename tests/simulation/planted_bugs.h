@@ -18,6 +18,9 @@ enum class PlantedBug : uint8_t {
   kNoTermCheck,         // The store applies the transactions of deposed leaders.
 };
 
+// `bundle` is a packet of Channel::kToCoordinator.
+void ChangeReports(Packet& bundle, const std::function<void(proto::job::Report&)>& change_report);
+
 class BugPlanter {
  public:
   BugPlanter(PlantedBug bug, SimulatedCluster& cluster, TraceChecker& trace);
@@ -26,7 +29,7 @@ class BugPlanter {
 
  private:
   void ChangePeerMessage(const Address& receiver, Packet& packet);
-  void ChangeReport(std::string& header);
+  void ChangeReport(proto::job::Report& report);
 
   const PlantedBug bug_;
   TraceChecker& trace_;

@@ -192,6 +192,8 @@ Scenario Scenario::Draw(Simulator& simulator, uint64_t seed) {
   const uint64_t job_seed = scenario.jobs.front().request.options.seed;
   scenario.cpu_counts = DrawCpuCounts(job_seed);
   if (job_seed % 4 < 2) scenario.relay_group_count = 1 + job_seed % 4;
+  if (seed >= kFirstSlowRepairSeed)
+    scenario.reported_send_rate = DrawElement(simulator, std::array{1e2F, 1e3F, 1e4F});
   return scenario;
 }
 

@@ -88,6 +88,8 @@ inline constexpr uint64_t kFirstLinkFaultSeed = 100'000;
 inline constexpr uint64_t kFirstPreemptionSeed = 200'000;
 // From this seed on, every job trains plays, and some clusters are larger.
 inline constexpr uint64_t kFirstPlaysSeed = 300'000;
+// From this seed on, the coordinator also expects repairs to be as slow as in a large job.
+inline constexpr uint64_t kFirstSlowRepairSeed = 600'000;
 // From this seed on, there are more jobs, with priorities. The ranges above repeat after it.
 inline constexpr uint64_t kFirstPrioritySeed = 1'000'000;
 
@@ -125,6 +127,7 @@ struct Scenario {
   Duration meta_packet_cost{};                         // See SimulatedLinks::packet_costs.
   Duration max_link_delay{};
   Duration max_bulk_delay{};
+  float reported_send_rate = 0;  // If it is not 0, it replaces WorkerStatus.send_rate.
   Duration max_task_delay{};
   Duration max_disk_delay{};
   Duration max_etcd_latency{};

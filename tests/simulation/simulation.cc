@@ -34,6 +34,11 @@ class Simulation {
                                        Channel channel, Packet& packet) {
       trace_.ObserveDelivery(sender, receiver, channel, packet);
       planter_.ChangeDelivery(receiver, channel, packet);
+      if (channel != Channel::kToCoordinator || scenario_.reported_send_rate == 0) return;
+      ChangeReports(packet, [this](proto::job::Report& report) {
+        if (report.has_status())
+          report.mutable_status()->set_send_rate(scenario_.reported_send_rate);
+      });
     };
     cluster_.on_progress = [this](const std::string& name, const ProgressEvent& event) {
       trace_.ObserveProgress(name, event);

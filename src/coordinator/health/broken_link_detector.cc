@@ -105,7 +105,8 @@ void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
     for (const auto& [peer, duration] : ended_durations) {
       if (is_reachable(peer)) recent_stall_ = std::max(recent_stall_, duration);
     }
-    for (const auto& [peer, start_time] : stalls->second.start_times) {
+    for (auto& [peer, start_time] : stalls->second.start_times) {
+      if (!is_reachable(peer)) start_time = now;  // The silence of a peer is no fault of the link.
       if (!is_reachable(peer) || has_detour(std::minmax(node, peer))) continue;
       longest_stall = std::max(longest_stall, stalls->second.reported_at - start_time);
       is_training &= stalls->second.is_training;

@@ -52,21 +52,37 @@ bool WorkerMonitor::RecordStatus(const NodeRecord& node, Status status) {
   return is_changed;
 }
 
-void WorkerMonitor::RecordSessionEnd(const NodeRecord& node) {
+void WorkerMonitor::RecordSessionEnd(const NodeRecord& node, Duration silence_timeout) {
   statuses_.erase(node.identity.incarnation);
   link_detector_.ForgetStatus(node.identity.incarnation);
   blocked_detector_.ForgetWorker(node.identity.name);
-  backoff_.RecordSessionEnd(node, loop_.GetTime());
+  const TimePoint now = loop_.GetTime();
+  if (node.is_draining || node.is_leaving || !node.fault.empty()) silence_timeout = {};
+  if (silences_.StartSilence(node, now - membership_.GetFailureTimeout(), silence_timeout, now)) {
+    spdlog::info("worker {} keeps its work for up to {:.1f} s of silence", node.identity.name,
+                 ToSeconds(silence_timeout));
+  } else {
+    backoff_.RecordSessionEnd(node, now);
+  }
+}
+
+void WorkerMonitor::UpdateSilences(const std::function<bool(const NodeRecord&)>& is_lost) {
+  // Every worker waits for a silent one, so the usage of that time shows no straggler.
+  if (silences_.IsAwaitingAny()) straggler_detector_.ForgetUsage();
+  for (const NodeRecord* node : silences_.UpdateSilences(is_lost, loop_.GetTime()))
+    backoff_.RecordSessionEnd(*node, loop_.GetTime());
 }
 
 void WorkerMonitor::ForgetStatuses() {
   statuses_.clear();
+  UpdateSilences([](const NodeRecord&) { return true; });
   link_detector_.ForgetStatuses();
   blocked_detector_.StartAttempt(loop_.GetTime());
   straggler_detector_.ForgetUsage();
 }
 
 void WorkerMonitor::UpdateBackoffs() {
+  UpdateSilences([this](const NodeRecord& node) { return IsRefusing(DescribeNode(node)); });
   suspended_incarnations_.clear();
   needs_slow_workers_ = false;
   if (!slow_incarnations_.empty()) {
@@ -161,11 +177,12 @@ NodeHealth WorkerMonitor::GetHealth(const Node& node) const {
       failed_incarnations_.contains(node.incarnation())) {
     return NodeHealth::kGone;
   }
-  if (!record.is_live || link_detector_.IsExcluded(node, loop_.GetTime()) ||
+  const bool is_awaited = !record.is_live && silences_.IsAwaited(node.incarnation());
+  if ((!record.is_live && !is_awaited) || link_detector_.IsExcluded(node, loop_.GetTime()) ||
       blocked_detector_.IsExcluded(node.name(), loop_.GetTime())) {
     return NodeHealth::kUnreachable;
   }
-  return record.IsEligible() && !IsSlow(node) &&
+  return (record.IsEligible() || is_awaited) && !IsSlow(node) &&
                  !suspended_incarnations_.contains(node.incarnation())
              ? NodeHealth::kHealthy
              : NodeHealth::kRetiring;
@@ -218,6 +235,7 @@ std::vector<WorkerMonitor::Node> WorkerMonitor::ListRetiringWorkers() const {
 void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
   const auto is_reachable = [&](uint32_t index) {
     return std::cmp_less(index, placement.nodes_size()) &&
+           !silences_.IsAwaited(GetNode(placement, index).incarnation()) &&
            GetHealth(GetNode(placement, index)) <= NodeHealth::kRetiring;
   };
   link_detector_.DetectBrokenLink(placement, is_reachable, membership_.GetFailureTimeout(),

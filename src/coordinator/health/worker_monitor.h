@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -12,6 +13,7 @@
 #include "coordinator/health/blocked_worker_detector.h"
 #include "coordinator/health/broken_link_detector.h"
 #include "coordinator/health/rejoin_backoff.h"
+#include "coordinator/health/silence_budget.h"
 #include "coordinator/health/straggler_detector.h"
 #include "coordinator/membership/membership.h"
 #include "coordinator/run/worker_view.h"
@@ -26,8 +28,9 @@ class WorkerMonitor final : public WorkerView {
 
   // Returns whether anything but counters has changed.
   bool RecordStatus(const NodeRecord& node, Status status);
-  // A status is valid only within its session and attempt.
-  void RecordSessionEnd(const NodeRecord& node);
+  // A status is valid only within its session and attempt. The worker stays healthy until its
+  // silences add up to `silence_timeout`, its host refuses connections or the attempt ends.
+  void RecordSessionEnd(const NodeRecord& node, Duration silence_timeout = {});
   void ForgetStatuses();
 
   const Status* FindStatus(const Node& node) const override;
@@ -96,6 +99,7 @@ class WorkerMonitor final : public WorkerView {
 
  private:
   std::vector<const NodeRecord*> ListHealthyRecords() const;
+  void UpdateSilences(const std::function<bool(const NodeRecord&)>& is_lost);
 
   EventLoop& loop_;
   const Membership& membership_;
@@ -105,6 +109,7 @@ class WorkerMonitor final : public WorkerView {
   std::map<uint64_t, Status> statuses_;  // By incarnation.
   BrokenLinkDetector link_detector_;
   BlockedWorkerDetector blocked_detector_;
+  SilenceBudget silences_;
   RejoinBackoff backoff_;
   std::set<uint64_t> suspended_incarnations_;  // In a backoff period, and not needed.
   StragglerDetector straggler_detector_;

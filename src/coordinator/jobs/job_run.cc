@@ -19,6 +19,7 @@
 #include "coordinator/run/checkpointer.h"
 #include "coordinator/run/cut_collector.h"
 #include "coordinator/run/pass_sequencer.h"
+#include "coordinator/run/repair_costs.h"
 #include "coordinator/run/run_commands.h"
 #include "coordinator/run/run_status.h"
 #include "coordinator/scheduler/memory_grant.h"
@@ -226,7 +227,9 @@ class JobRun::State {
         context_.membership.Send(node.identity.name, Topic::kJob, std::move(packet));
       }
     } else {
-      monitor_.RecordSessionEnd(node);
+      monitor_.RecordSessionEnd(
+          node, ComputeSilenceTimeout(*spec_, state_, monitor_, node.identity.incarnation,
+                                      GetInstant().unix_ms));
       attempt_->passes.ForgetWorker(node.identity.name);
     }
     is_placement_stale_ = true;

@@ -180,19 +180,32 @@ PlacementPlan AttemptController::PlanNextPlacement(const RunState& state,
              return retains_replicas && !workers_.IsRefusing(GetNode(placement, node));
            },
        .has_memory_for = [&](size_t load) { return load <= std::ranges::max(capacities); },
-       .capacities = capacities});
+       .capacities = capacities,
+       .defers_repairs = defers_repairs_,
+       .is_leaving = [&](uint32_t node) { return workers_.IsLeaving(GetNode(placement, node)); }});
 }
 
-// A replica that is lost afterwards is a failure like one during training, so the first pass need
-// not wait for its repair. Under frequent crashes some repair is always in progress.
+// A member that fails, even during its copy, is a failure like one during training, so the first
+// pass does not wait for its repair. Under frequent crashes some repair is always in progress.
 bool AttemptController::HasEverySegmentBeenReplicated(const RunState& state) {
   const Placement& placement = state.placement();
   const SlotPlanner slots(placement, workers_);
   const std::vector<NodeHealth> health = workers_.ListHealth(placement);
   for (uint32_t segment = 0; std::cmp_less(segment, placement.segments_size()); ++segment) {
+    // A worker that is only excluded may be the healthy end of a broken link.
+    const auto has_failed = [&](const Member& member) {
+      return health[member.node()] >= NodeHealth::kUnreachable &&
+             workers_.FindStatus(GetNode(placement, member.node())) == nullptr;
+    };
+    if (std::ranges::any_of(placement.segments(static_cast<int>(segment)).members(), has_failed))
+      degraded_segments_.insert(segment);
+    const uint32_t replica_count =
+        degraded_segments_.contains(segment)
+            ? std::min<uint32_t>(spec_.replica_count, kToleratedFailureCount)
+            : spec_.replica_count;
     if (!slots.HasReplica(segment)) {
       replicated_segments_.erase(segment);
-    } else if (!IsUnderReplicated(placement, segment, health, spec_.replica_count)) {
+    } else if (!IsUnderReplicated(placement, segment, health, replica_count)) {
       replicated_segments_.insert(segment);
     }
   }
@@ -201,6 +214,7 @@ bool AttemptController::HasEverySegmentBeenReplicated(const RunState& state) {
 
 AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_replicas_needed,
                                                Instant now) {
+  defers_repairs_ = repairs_.DefersRepairs(spec_, state, workers_, now.unix_ms);
   RunState next = state;
   FillRing(spec_, workers_, next);
   if (!is_ingesting_) SpreadRingPositions(spec_, workers_, next);
@@ -252,7 +266,8 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   Duration batch_time =
       std::max(kRepairBatchTime, kRepairBatchTimePerNode * plan.next.nodes_size());
   // The first pass waits for the slowest copy, so a generation for the faster ones saves no time.
-  if (IsBeforeTraining(state) && state.placement().slot_moves().empty()) {
+  if (IsBeforeTraining(state) && state.placement().slot_moves().empty() &&
+      degraded_segments_.empty()) {
     batch_time = std::max(batch_time, (now.time - created_at_) / kFirstReplicationBatchDivisor);
   }
   if (!plan.removes_failed_member && plan.has_waiting_member &&

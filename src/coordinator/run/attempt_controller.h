@@ -7,6 +7,7 @@
 #include <string>
 
 #include "coordinator/run/outage_policy.h"
+#include "coordinator/run/repair_costs.h"
 #include "coordinator/run/run_state.h"
 #include "coordinator/run/worker_view.h"
 
@@ -60,10 +61,13 @@ class AttemptController {
   const BlobView& blobs_;
   const TimePoint created_at_;
   OutagePolicy outages_;
+  RepairSchedule repairs_;
+  bool defers_repairs_ = false;
   bool is_ingesting_ = false;
   bool is_replicated_ = false;
   bool is_rebuilding_replicas_ = false;
   std::set<uint32_t> replicated_segments_;  // They have had all their replicas, and still have one.
+  std::set<uint32_t> degraded_segments_;    // A member failed before the first pass.
   std::set<std::string> handover_workers_;
   uint32_t observed_pass_ = 0;
   TimePoint placed_at_;

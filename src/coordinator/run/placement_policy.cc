@@ -16,6 +16,34 @@ bool IsEqual(const Member& left, const Member& right) {
 
 bool IsMemberInSync(const Member& member) { return member.stage() == Member::IN_SYNC; }
 
+// Whether there are `count` of `nodes`, spread as well as any `count` of `planned_nodes`.
+bool HasSpreadReplicas(const Placement& placement, const std::vector<uint32_t>& nodes,
+                       const std::vector<uint32_t>& planned_nodes, size_t count) {
+  const auto get_location = [&](uint32_t node) {
+    return CopyLocation{GetNode(placement, node).domain_id(), GetNode(placement, node).host_id()};
+  };
+  return nodes.size() >= count &&
+         MeasureCopySpread(nodes, get_location)
+             .IsAtLeast(MeasureCopySpread(SelectSpreadNodes(planned_nodes, count, get_location),
+                                          get_location));
+}
+
+// Leaves the targets whose snapshot has been requested, if the segment can do without the others.
+void DeferRepair(const PlacementInput& input, uint32_t segment, const std::vector<Member>& members,
+                 std::vector<uint32_t>& targets) {
+  std::vector<uint32_t> staying_nodes;
+  for (const Member& member : members) {
+    if (IsMemberInSync(member) && !input.is_leaving(member.node()))
+      staying_nodes.push_back(member.node());
+  }
+  if (!HasSpreadReplicas(input.current, staying_nodes, targets, kToleratedFailureCount)) return;
+  std::erase_if(targets, [&](uint32_t node) {
+    const Member* member = FindMember(input.current, segment, node);
+    return member == nullptr || member->stage() == Member::COPYING ||
+           std::ranges::find(members, node, &Member::node) == members.end();
+  });
+}
+
 // Returns the members that still work, each moved to its next stage if it is ready for it. If none
 // of them is in sync, returns none and marks the segment in `plan`. Adds the unreachable in-sync
 // members to `unreachable`.
@@ -109,19 +137,13 @@ bool IsUnderReplicated(const Placement& placement, uint32_t segment,
       intact_nodes.push_back(member.node());
     if (health[member.node()] == NodeHealth::kHealthy) healthy_nodes.push_back(member.node());
   }
-  const auto get_location = [&](uint32_t node) {
-    return CopyLocation{GetNode(placement, node).domain_id(), GetNode(placement, node).host_id()};
-  };
-  const CopySpread planned_spread = MeasureCopySpread(
-      SelectSpreadNodes(healthy_nodes, replica_count, get_location), get_location);
-  return intact_nodes.size() < replica_count ||
-         !MeasureCopySpread(intact_nodes, get_location).IsAtLeast(planned_spread);
+  return !HasSpreadReplicas(placement, intact_nodes, healthy_nodes, replica_count);
 }
 
 PlacementPlan PlanPlacement(const PlacementInput& input) {
   PlacementPlan plan{.next = input.current};
   plan.next.set_generation(input.current.generation() + 1);
-  const auto targets = ComputeTargets(input);
+  auto targets = ComputeTargets(input);
   for (uint32_t segment = 0; segment < targets.size(); ++segment) {
     std::vector<Member> retained;
     std::vector<Member> members = AdvanceMembers(input, segment, plan, retained);
@@ -133,6 +155,7 @@ PlacementPlan PlanPlacement(const PlacementInput& input) {
     if (!retained.empty()) plan.retaining_segments.push_back(segment);
     auto& planned = *plan.next.mutable_segments(static_cast<int>(segment))->mutable_members();
     plan.removes_failed_member |= std::cmp_less(members.size() + retained.size(), planned.size());
+    if (input.defers_repairs) DeferRepair(input, segment, members, targets[segment]);
     ApplyTargets(input, targets[segment], members);
     members.insert(members.end(), retained.begin(), retained.end());
     plan.has_unfinished_member |= !std::ranges::all_of(members, IsMemberInSync);

@@ -55,6 +55,7 @@ WorkerRun::WorkerRun(const WorkerContext& context, MeteredExecutor& executor,
       id_(std::move(id)),
       definition_(std::move(definition)),
       options_(ParseJsonText(definition_.options_json()).get<TrainingOptions>()) {
+  network_.ResetRate();
   Placement placement;
   *placement.mutable_nodes() = definition_.ingest_nodes();
   placement_ = std::make_shared<const Placement>(std::move(placement));
@@ -283,6 +284,7 @@ std::optional<uint32_t> WorkerRun::FindNode(const Address& address) const {
 }
 
 void WorkerRun::AddLinkUsage(proto::job::WorkerStatus& status) {
+  status.set_send_rate(static_cast<float>(network_.GetPeakRate()));
   for (const MeteredNetwork::LinkUsage& usage : network_.TakeBusiestLinks(kMaxReportedLinkCount)) {
     const std::optional<uint32_t> node = FindNode(usage.peer);
     if (!node) continue;

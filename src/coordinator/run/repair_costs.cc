@@ -1,0 +1,97 @@
+#include "coordinator/run/repair_costs.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <utility>
+#include <vector>
+
+#include "base/json.h"
+#include "base/median.h"
+#include "model/metadata.h"
+#include "model/pass.h"
+
+namespace dsgd {
+namespace {
+
+// A pass waits for the snapshots of a join, so one join costs at most a quarter of the training
+// that follows it. The copy of the ratings and initial rows before it takes up to twice as long.
+constexpr double kMinRemainingTimePerJoinTime = 4;
+// The four other holders of a worker's segments send their missing copies at the commit.
+constexpr double kCommitSourceCount = 4;
+// A worker's cached partitions are read and shuffled again at about this rate.
+constexpr double kRereadPairsPerSecond = 8e6;
+constexpr Duration kMaxSilenceTimeout = std::chrono::seconds(90);  // Far below kProgressTimeout.
+
+// Returns the time in which one worker receives the rows of all its segments, or 0 if no rate has
+// been measured.
+double EstimateJoinSeconds(const JobRunSpec& spec, const RunState& state,
+                           const WorkerView& workers) {
+  std::vector<double> rates;
+  for (const proto::job::Node& node : state.placement().nodes()) {
+    const WorkerView::Status* status = workers.FindStatus(node);
+    if (status != nullptr && status->send_rate() > 0) rates.push_back(status->send_rate());
+  }
+  if (rates.empty()) return 0;
+  const DatasetSummary summary = ParseSummary(state);
+  const double share = std::min(1.0, 1.0 * spec.replica_count / state.placement().segments_size());
+  const uint64_t row_bytes = (summary.user_count + summary.item_count) * GetRowBytes(spec.options);
+  return share * static_cast<double>(row_bytes) / ComputeMedian(std::move(rates));
+}
+
+// The worker's part of the attempt is repeated, without its cache.
+double EstimateIngestLossSeconds(const JobRunSpec& spec, const RunState& state, int64_t unix_ms) {
+  const uint64_t cached_pair_count = spec.reuses_segments && spec.gate.previous
+                                         ? spec.gate.previous->metadata.dataset.rating_count
+                                         : 0;
+  return static_cast<double>(unix_ms - state.attempt_started_at_ms()) / 1e3 +
+         static_cast<double>(cached_pair_count) / state.placement().nodes_size() /
+             kRereadPairsPerSecond;
+}
+
+}  // namespace
+
+Duration ComputeSilenceTimeout(const JobRunSpec& spec, const RunState& state,
+                               const WorkerView& workers, uint64_t incarnation, int64_t unix_ms) {
+  const Placement& placement = state.placement();
+  const auto& nodes = placement.nodes();
+  const auto node = static_cast<uint32_t>(
+      std::ranges::find(nodes, incarnation, &proto::job::Node::incarnation) - nodes.begin());
+  if (GetPhase(state) == RunPhase::kWaiting || std::cmp_equal(node, nodes.size())) return {};
+  const auto is_only_holder = [&](const proto::job::SegmentPlacement& segment) {
+    return std::ranges::all_of(segment.members(), [&](const Member& member) {
+      return (member.node() == node) == (member.stage() == Member::IN_SYNC);
+    });
+  };
+  double loss_seconds = 0;
+  if (IsBeforeTraining(state) &&
+      (placement.segments().empty() || std::ranges::any_of(placement.segments(), is_only_holder))) {
+    loss_seconds = EstimateIngestLossSeconds(spec, state, unix_ms);
+  } else if (std::ranges::binary_search(ListParticipants(placement), node)) {
+    loss_seconds = EstimateJoinSeconds(spec, state, workers) / kCommitSourceCount;
+  }
+  return std::min(kMaxSilenceTimeout, std::chrono::duration_cast<Duration>(
+                                          std::chrono::duration<double>(loss_seconds / 2)));
+}
+
+// The current epoch counts in full, and so do the passes after the last one.
+double RepairSchedule::EstimateRemainingSeconds(const RunState& state, int64_t unix_ms) {
+  const uint32_t epoch_count = state.epochs_committed();
+  if (GetPhase(state) == RunPhase::kTraining) {
+    const double seconds = static_cast<double>(GetRetainedTrainingMs(state, unix_ms)) / 1e3;
+    if (std::exchange(epoch_count_, epoch_count) < epoch_count)
+      epoch_seconds_ = seconds / epoch_count;
+    epoch_seconds_ = std::max(epoch_seconds_, seconds / (epoch_count + 1));
+  }
+  TrainingProgress progress;
+  if (!state.progress_json().empty()) ParseJsonText(state.progress_json()).get_to(progress);
+  return epoch_seconds_ * (std::max(progress.epochs_planned, epoch_count) - epoch_count + 1);
+}
+
+bool RepairSchedule::DefersRepairs(const JobRunSpec& spec, const RunState& state,
+                                   const WorkerView& workers, int64_t unix_ms) {
+  return !IsBeforeTraining(state) &&
+         EstimateRemainingSeconds(state, unix_ms) <
+             kMinRemainingTimePerJoinTime * EstimateJoinSeconds(spec, state, workers);
+}
+
+}  // namespace dsgd

@@ -1,0 +1,32 @@
+// Estimates what replacing a worker costs a job, and so whether to wait for the worker, and whether
+// to rebuild its replicas (journal/design/late-repairs.md).
+#pragma once
+
+#include <cstdint>
+
+#include "coordinator/run/run_state.h"
+#include "coordinator/run/worker_view.h"
+
+namespace dsgd {
+
+// Returns how long the job waits for a worker that has fallen silent: half of what its loss would
+// cost. Most stalls are far shorter than that, and a silent crash costs at most half as much again.
+Duration ComputeSilenceTimeout(const JobRunSpec& spec, const RunState& state,
+                               const WorkerView& workers, uint64_t incarnation, int64_t unix_ms);
+
+// One instance serves one attempt.
+class RepairSchedule {
+ public:
+  // Returns whether the commit will make the missing copies within about twice the time that a
+  // repair takes. A segment with two replicas then gets no new one. Call it for each plan.
+  bool DefersRepairs(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
+                     int64_t unix_ms);
+
+ private:
+  double EstimateRemainingSeconds(const RunState& state, int64_t unix_ms);
+
+  uint32_t epoch_count_ = 0;  // At the previous call.
+  double epoch_seconds_ = 0;
+};
+
+}  // namespace dsgd
