@@ -52,6 +52,14 @@ class BlobDirectory::State {
         }));
   }
 
+  ReleaseHandle AddWriterReference(std::vector<Digest> digests, size_t writer_count) {
+    if (writer_count >= repair_.GetPlacement().GetRule().copy_count)
+      return AddReference(std::move(digests), ReferenceKind::kRoutine);
+    for (const Digest& digest : digests)
+      index_.GetOrAddBlob(digest).writer_count = static_cast<uint8_t>(writer_count);
+    return AddReference(std::move(digests), ReferenceKind::kUrgent);
+  }
+
   ReleaseHandle AddVersionReference(std::vector<Digest> digests, int64_t committed_at_ms) {
     for (const Digest& digest : digests) {
       BlobEntry& blob = index_.GetOrAddBlob(digest);
@@ -177,8 +185,8 @@ class BlobDirectory::State {
       blob.was_version_shard |= kind == ReferenceKind::kVersion;
       blob.deletion_due.reset();
       // A version's shard leaves the jobs' schedule, which checkpoints can delay indefinitely.
-      if ((kind == ReferenceKind::kRoutine || kind == ReferenceKind::kCheckpoint) && change < 0)
-        blob.replication_due.reset();
+      if (kind != ReferenceKind::kVersion && change < 0) blob.replication_due.reset();
+      if (blob.urgent_reference_count == 0) blob.writer_count = 0;
       Review(digest, blob);
     }
   }
@@ -349,6 +357,10 @@ BlobDirectory::~BlobDirectory() = default;
 ReleaseHandle BlobDirectory::AddReference(std::vector<Digest> digests, bool is_urgent) {
   return state_->AddReference(std::move(digests),
                               is_urgent ? ReferenceKind::kUrgent : ReferenceKind::kRoutine);
+}
+
+ReleaseHandle BlobDirectory::AddWriterReference(std::vector<Digest> digests, size_t writer_count) {
+  return state_->AddWriterReference(std::move(digests), writer_count);
 }
 
 ReleaseHandle BlobDirectory::AddVersionReference(std::vector<Digest> digests,

@@ -26,6 +26,9 @@ class BlobDirectory {
   // delay unless `is_urgent`, since the replicas of a segment each write a copy themselves. The
   // nodes report these blobs ahead of their inventories.
   [[nodiscard]] ReleaseHandle AddReference(std::vector<Digest> digests, bool is_urgent);
+  // For blobs that `writer_count` nodes are writing. If those are too few, each blob's copying is
+  // urgent as soon as they have written it.
+  [[nodiscard]] ReleaseHandle AddWriterReference(std::vector<Digest> digests, size_t writer_count);
 
   // A checkpoint is needed when the three workers that wrote a shard are lost, so its blobs get a
   // fourth copy if there is a fourth worker. AreDurable does not wait for it.

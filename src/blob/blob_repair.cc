@@ -127,8 +127,9 @@ bool BlobRepair::IsHandingOver(const std::string& node_name) const {
 void BlobRepair::ScheduleReplications(const Digest& digest, BlobEntry& blob,
                                       const NodeList& keepers) {
   blobs_without_target_.erase(digest);
+  const bool is_urgent = blob.urgent_reference_count > 0 && blob.copies.size() >= blob.writer_count;
   // No replica is about to write a checkpoint's extra copy.
-  if (blob.urgent_reference_count > 0 || placement_.IsSufficient(keepers) || NeedsHandover(blob))
+  if (is_urgent || placement_.IsSufficient(keepers) || NeedsHandover(blob))
     return OrderReplications(digest, blob);
   // With a leaving holder, the delay starts at the review that the end of its session causes.
   if (GetCopyLimit(blob) == SIZE_MAX) {

@@ -42,6 +42,7 @@ struct BlobEntry {
   uint32_t urgent_reference_count = 0;
   uint32_t version_reference_count = 0;
   uint32_t checkpoint_reference_count = 0;
+  uint8_t writer_count = 0;  // The copies that its urgent references wait for before they copy it.
   bool was_referenced = false;
   bool was_version_shard = false;
   bool is_under_replicated = false;

@@ -33,8 +33,8 @@ class DirectoryView final : public BlobView {
     for (const auto& [name, node] : membership_.GetNodes()) counts[name] = blobs_.CountCopies(name);
     return counts;
   }
-  ReleaseHandle AddReference(std::vector<Digest> digests, bool is_urgent) override {
-    return blobs_.AddReference(std::move(digests), is_urgent);
+  ReleaseHandle AddWriterReference(std::vector<Digest> digests, size_t writer_count) override {
+    return blobs_.AddWriterReference(std::move(digests), writer_count);
   }
   ReleaseHandle SuspendDeletion() override { return blobs_.ProtectNewBlobs(); }
   bool HasPendingFirstCopies() const override { return blobs_.HasPendingFirstCopies(); }

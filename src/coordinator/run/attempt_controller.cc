@@ -23,7 +23,7 @@ constexpr Duration kMaxRestartAge = 10s;  // Of an ingest with a straggler.
 // Repair steps of different segments that are this close share one generation.
 constexpr Duration kRepairBatchTime = 20ms;
 constexpr Duration kRepairBatchTimePerNode = 1ms;
-constexpr int kFirstReplicationBatchDivisor = 8;  // Of the attempt's age.
+constexpr int kFirstReplicationBatchDivisor = 32;  // Of the attempt's age.
 
 // Selects the newest readable checkpoint. A newer one becomes the fallback, since its workers may
 // return while the job waits for their segments or their memory.
@@ -265,7 +265,8 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   if (!plan.is_changed || outages_.AreWorkersReconnecting(state.placement(), now.time)) return {};
   Duration batch_time =
       std::max(kRepairBatchTime, kRepairBatchTimePerNode * plan.next.nodes_size());
-  // The first pass waits for the slowest copy, so a generation for the faster ones saves no time.
+  // The first pass waits for the slowest copy. A generation for the faster ones only ends the time
+  // in which the loss of their owners would repeat the ingest.
   if (IsBeforeTraining(state) && state.placement().slot_moves().empty() &&
       degraded_segments_.empty()) {
     batch_time = std::max(batch_time, (now.time - created_at_) / kFirstReplicationBatchDivisor);

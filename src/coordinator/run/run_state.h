@@ -120,7 +120,7 @@ class BlobView {
   // Counts the copies of `digests` on live nodes, or of all blobs if it is empty.
   virtual std::map<std::string, size_t> CountCopiesByNode(
       const std::vector<Digest>& digests) const = 0;
-  virtual ReleaseHandle AddReference(std::vector<Digest> digests, bool is_urgent) = 0;
+  virtual ReleaseHandle AddWriterReference(std::vector<Digest> digests, size_t writer_count) = 0;
   virtual ReleaseHandle SuspendDeletion() = 0;  // As ProtectNewBlobs.
   virtual ReleaseHandle AddCheckpointReference(std::vector<Digest> digests) = 0;
   virtual bool HasPendingFirstCopies() const = 0;

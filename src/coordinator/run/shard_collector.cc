@@ -27,27 +27,33 @@ const std::vector<Digest>* ShardCollector::GetDurableShards(const Placement& pla
                                                             bool is_pass_committed) {
   if (shards_.empty()) {
     if (!HasEverySegment(placement)) return nullptr;
-    int fewest_member_count = INT32_MAX;
+    std::map<size_t, std::vector<Digest>> blobs_by_writer_count;
     for (uint32_t segment = 0; std::cmp_less(segment, placement.segments_size()); ++segment) {
-      const auto& members = placement.segments(static_cast<int>(segment)).members();
-      fewest_member_count = std::min(fewest_member_count, members.size());
-      for (const Member& member : members) {
-        if (member.stage() == Member::IN_SYNC && !is_pass_committed &&
+      size_t writer_count = 0;
+      for (const Member& member : placement.segments(static_cast<int>(segment)).members()) {
+        if (member.stage() != Member::IN_SYNC) continue;
+        if (!is_pass_committed &&
             !reporters_.contains({segment, GetNode(placement, member.node()).name()})) {
           return nullptr;
         }
+        ++writer_count;
       }
+      const auto output = std::back_inserter(blobs_by_writer_count[writer_count]);
+      std::ranges::copy(segment_shards_.at(segment), output);
+      if (segment_known_items_.contains(segment))
+        std::ranges::copy(segment_known_items_.at(segment), output);
     }
+    if (pass_digest_) blobs_by_writer_count.rbegin()->second.push_back(*pass_digest_);
     for (const auto& [segment, digests] : segment_shards_) {
       shards_.insert(shards_.end(), digests.begin(), digests.end());
     }
-    all_blobs_ = shards_;
     max_copy_counts_.clear();
-    if (pass_digest_) all_blobs_.push_back(*pass_digest_);
-    for (const auto& [segment, digests] : segment_known_items_) {
+    std::vector<ReleaseHandle> references;
+    for (auto& [writer_count, digests] : blobs_by_writer_count) {
       all_blobs_.insert(all_blobs_.end(), digests.begin(), digests.end());
+      references.push_back(blobs_->AddWriterReference(std::move(digests), writer_count));
     }
-    retention_ = blobs_->AddReference(all_blobs_, /*is_urgent=*/fewest_member_count < 3);
+    retention_ = MakeReleaseHandle([references = std::move(references)] {});
   }
   return blobs_->AreDurable(all_blobs_) ? &shards_ : nullptr;
 }

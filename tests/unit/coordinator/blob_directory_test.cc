@@ -112,6 +112,18 @@ TEST(BlobDirectoryTest, CopiesAJobsBlobsOnlyAfterItsSecondCopiesHaveEnded) {
   EXPECT_TRUE(blobs.AreDurable(digests));
 }
 
+TEST(BlobDirectoryTest, CopiesABlobOfTwoWritersOnceBothHaveWrittenIt) {
+  StorageCluster cluster(4, 4);
+  const Digest written = cluster.Store("written", {"worker-0", "worker-1"});
+  const Digest unfinished = cluster.Store("unfinished", {"worker-0"});
+  const auto reference = cluster.leader->blobs.AddWriterReference({written, unfinished}, 2);
+  cluster.simulator.RunFor(500ms);
+  EXPECT_THAT(cluster.ListIntactCopies(written), SizeIs(3));
+  EXPECT_THAT(cluster.ListIntactCopies(unfinished), SizeIs(1));
+  cluster.simulator.RunFor(2s);  // The second writer has failed.
+  EXPECT_THAT(cluster.ListIntactCopies(unfinished), SizeIs(3));
+}
+
 TEST(BlobDirectoryTest, CheckpointsDoNotDelayTheRepairOfAVersionAfterItsQueryEnds) {
   StorageCluster cluster(4, 4);
   BlobDirectory& blobs = cluster.leader->blobs;

@@ -109,7 +109,7 @@ class FakeBlobs final : public BlobView {
     return {};
   }
 
-  ReleaseHandle AddReference(std::vector<Digest> digests, bool /*is_urgent*/) override {
+  ReleaseHandle AddWriterReference(std::vector<Digest> digests, size_t /*writer_count*/) override {
     reference_count += digests.size();
     return MakeReleaseHandle([this, count = digests.size()] { reference_count -= count; });
   }
@@ -117,7 +117,7 @@ class FakeBlobs final : public BlobView {
     return are_durable;
   }
   ReleaseHandle AddCheckpointReference(std::vector<Digest> digests) override {
-    return AddReference(std::move(digests), /*is_urgent=*/false);
+    return AddWriterReference(std::move(digests), /*writer_count=*/3);
   }
   ReleaseHandle SuspendDeletion() override {
     ++suspension_count;
