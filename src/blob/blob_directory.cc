@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <utility>
 
@@ -18,6 +19,8 @@ namespace dsgd {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(200);
+// Four workers hold the other copies of a lost one's shards, and a job waits for the slowest link.
+constexpr double kThrottledReplicationsPerLostNode = 2;
 
 enum class ReferenceKind : uint8_t { kRoutine, kUrgent, kVersion, kCheckpoint };
 
@@ -78,6 +81,15 @@ class BlobDirectory::State {
     EncodeBlobKey(digest, orders_.GetPendingOrders(name).add_replicate());
     return MakeReleaseHandle(scope_.Bind([this, digest, name, pin = deletion_.KeepCopies(digest)] {
       EncodeBlobKey(digest, orders_.GetPendingOrders(name).add_cancel_replication());
+    }));
+  }
+
+  ReleaseHandle ThrottleRepair() {
+    ++throttle_count_;
+    UpdateThrottle();
+    return MakeReleaseHandle(scope_.Bind([this] {
+      --throttle_count_;
+      UpdateThrottle();
     }));
   }
 
@@ -204,7 +216,18 @@ class BlobDirectory::State {
     NotifyListeners();
   }
 
+  void UpdateThrottle() {
+    const size_t eligible_count = std::ranges::count_if(
+        membership_.GetNodes(), [](const auto& entry) { return entry.second.IsEligible(); });
+    const size_t lost_count =
+        std::max(cluster_size_.node_count, eligible_count + 1) - eligible_count;
+    orders_.SetBackgroundLimit(throttle_count_ == 0 ? HUGE_VAL
+                                                    : kThrottledReplicationsPerLostNode *
+                                                          static_cast<double>(lost_count));
+  }
+
   void UpdatePlacement() {
+    UpdateThrottle();
     const size_t live_count = std::ranges::count_if(
         membership_.GetNodes(), [](const auto& entry) { return entry.second.is_live; });
     // Until the term has settled, a small cluster cannot be told from one whose nodes are late.
@@ -338,6 +361,7 @@ class BlobDirectory::State {
   ClusterSize cluster_size_;
   bool is_membership_settled_ = false;
   size_t deferral_count_ = 0;
+  size_t throttle_count_ = 0;
   bool is_settled_ = false;
   size_t under_replicated_count_ = 0;
   size_t under_replicated_version_shard_count_ = 0;
@@ -392,6 +416,8 @@ std::vector<std::string> BlobDirectory::ListWarnings() const {
       kMaxRepairFillPercent, workers.front()->identity.name,
       workers.size() > 1 ? fmt::format(" and of {} more", workers.size() - 1) : "")};
 }
+
+ReleaseHandle BlobDirectory::ThrottleRepair() { return state_->ThrottleRepair(); }
 
 ReleaseHandle BlobDirectory::DeferSettling() { return state_->DeferSettling(); }
 

@@ -41,6 +41,10 @@ class BlobDirectory {
   [[nodiscard]] ReleaseHandle AddVersionReference(std::vector<Digest> digests,
                                                   int64_t committed_at_ms = 0);
 
+  // Until the returned handle is released, the repair of versions' shards that still have two
+  // copies leaves most of their holders' links to a job.
+  [[nodiscard]] ReleaseHandle ThrottleRepair();
+
   // The directory is not settled, and so deletes nothing, until the returned handle is released.
   [[nodiscard]] ReleaseHandle DeferSettling();
 

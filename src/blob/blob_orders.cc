@@ -12,6 +12,8 @@ namespace {
 // Per target node. A replication starts while both are below their limit.
 constexpr size_t kMaxActiveReplications = 32;
 constexpr uint64_t kMaxActiveBytes = 128 << 20;
+// A blob of this size keeps one connection busy.
+constexpr uint64_t kFullReplicationBytes = 1 << 20;
 
 constexpr std::chrono::seconds kReplicationTimeout(10);
 constexpr uint64_t kSlowestBytesPerSecond = 8 << 20;
@@ -43,11 +45,36 @@ void BlobOrders::SetFirstCopiesOnly(bool is_first_copies_only) {
   for (const auto& [node, target] : targets_) ScheduleFlush(node);
 }
 
+void BlobOrders::SetBackgroundLimit(double replication_count) {
+  max_background_bytes_ = replication_count * kFullReplicationBytes;
+  ResumeBackgroundReplications();
+}
+
+void BlobOrders::EndBackgroundReplication(const std::string& node, const Digest& digest) {
+  const auto entry = background_sizes_.extract({node, digest});
+  if (!entry) return;
+  background_bytes_ -= entry.mapped();
+  ResumeBackgroundReplications();
+}
+
+void BlobOrders::ResumeBackgroundReplications() {
+  for (const std::string& node : std::exchange(throttled_nodes_, {})) ScheduleFlush(node);
+}
+
+void BlobOrders::RemoveNode(const std::string& node) {
+  throttled_nodes_.erase(node);
+  const auto target = targets_.extract(node);
+  if (!target) return;
+  for (const auto& [digest, size] : target.mapped().active_sizes)
+    EndBackgroundReplication(node, digest);
+}
+
 void BlobOrders::RemoveReplication(const std::string& node, const Digest& digest) {
   Target& target = ScheduleFlush(node);
   if (const auto queued = target.queued.extract(digest)) target.queue.erase(queued.mapped().key);
   if (const auto active = target.active_sizes.extract(digest)) {
     target.active_bytes -= active.mapped();
+    EndBackgroundReplication(node, digest);
     target.received_bytes.erase(digest);
     target.advanced_digests.erase(digest);
     target.last_progress = loop_.GetTime();
@@ -135,6 +162,14 @@ void BlobOrders::StartReplications(const std::string& node, Target& target) {
     if (target.active_bytes + next_bytes > target.room_bytes) break;
     const auto& [level, position, digest] = *target.queue.begin();
     if (is_first_copies_only_ && level != ReplicationPriority::kFirstCopy) return;
+    if (level == ReplicationPriority::kBackground) {
+      if (static_cast<double>(background_bytes_) >= max_background_bytes_) {
+        throttled_nodes_.insert(node);
+        return;
+      }
+      background_bytes_ += background_sizes_[{node, digest}] =
+          std::min(next_bytes, kFullReplicationBytes);
+    }
     const auto queued = target.queued.extract(digest);
     target.queue.erase(target.queue.begin());
     EncodeBlobKey(queued.key(), target.pending_orders.add_replicate());

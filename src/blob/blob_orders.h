@@ -2,11 +2,13 @@
 // replications that are in flight to each node.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <map>
 #include <set>
 #include <string>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -22,6 +24,7 @@ struct ReplicationPriority {
     kFirstCopy,  // Every holder is leaving.
     kUrgent,     // One holder is staying, or a commit is waiting.
     kRoutine,
+    kBackground,  // Only versions need it, and two holders are staying.
   };
 
   Level level = kRoutine;
@@ -42,6 +45,9 @@ class BlobOrders {
   // While it is true, no node starts a replication of another level, since they share the holders'
   // links.
   void SetFirstCopiesOnly(bool is_first_copies_only);
+  // Bounds the replications of kBackground that are in flight in the whole cluster. A small blob
+  // counts as a fraction of one.
+  void SetBackgroundLimit(double replication_count);
   // Ends a replication, whether queued, in flight or complete.
   void RemoveReplication(const std::string& node, const Digest& digest);
   std::vector<Digest> ListReplications(const std::string& node) const;
@@ -60,7 +66,7 @@ class BlobOrders {
   std::map<std::string, std::set<Digest>> TakeStalledNodes();
 
   // Drops all orders for a node whose session has ended.
-  void RemoveNode(const std::string& node) { targets_.erase(node); }
+  void RemoveNode(const std::string& node);
 
  private:
   using QueueKey = std::tuple<ReplicationPriority::Level, int64_t, Digest>;
@@ -84,6 +90,8 @@ class BlobOrders {
     int timeout_multiplier = 1;
   };
 
+  void EndBackgroundReplication(const std::string& node, const Digest& digest);
+  void ResumeBackgroundReplications();
   Target& ScheduleFlush(const std::string& node);
   void StartReplications(const std::string& node, Target& target);
   void Flush();
@@ -94,6 +102,11 @@ class BlobOrders {
   std::set<std::string> unflushed_nodes_;
   int64_t replication_count_ = 0;
   bool is_first_copies_only_ = false;
+  // The limit, and what each replication in flight counts toward it, in bytes.
+  double max_background_bytes_ = HUGE_VAL;
+  uint64_t background_bytes_ = 0;
+  std::map<std::pair<std::string, Digest>, uint64_t> background_sizes_;
+  std::set<std::string> throttled_nodes_;
   CallbackScope scope_;
 };
 

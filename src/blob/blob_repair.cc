@@ -53,8 +53,10 @@ ReplicationPriority GetPriority(const BlobEntry& blob) {
   const size_t remaining_count = std::ranges::count_if(
       blob.copies, [](const ReportedCopy& copy) { return !copy.node->is_leaving; });
   if (remaining_count == 0) return {ReplicationPriority::kFirstCopy, blob.committed_at_ms};
-  const bool is_urgent = remaining_count == 1 || blob.urgent_reference_count > 0;
-  return {is_urgent ? ReplicationPriority::kUrgent : ReplicationPriority::kRoutine};
+  if (remaining_count == 1 || blob.urgent_reference_count > 0)
+    return {ReplicationPriority::kUrgent};
+  return {blob.HasJobReference() ? ReplicationPriority::kRoutine
+                                 : ReplicationPriority::kBackground};
 }
 
 }  // namespace

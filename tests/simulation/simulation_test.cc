@@ -334,7 +334,8 @@ void CutOffWorkersAtTheFirstEvent(Script& script) {
 INSTANTIATE_TEST_SUITE_P(
     Simulation, PlantedBugs,
     testing::Values(
-        PlantedCase{"NoFencing", PlantedBug::kNoFencing, "^(P4: training restarts|P6)",
+        PlantedCase{"NoFencing", PlantedBug::kNoFencing,
+                    "^(P4: training restarts|P6|P1: .* training diverged)",
                     ReplaceFaults({{FaultKind::kPause, Trigger::kMidPass}})},
         PlantedCase{"NoLagRule", PlantedBug::kNoLagRule, "^P4: .* more than one sub-epoch ahead"},
         PlantedCase{"NoColumnOrder", PlantedBug::kNoColumnOrder,

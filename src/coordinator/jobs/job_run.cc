@@ -585,6 +585,7 @@ class JobRun::State {
   Checkpointer checkpointer_;
   std::optional<Attempt> attempt_;  // Always set.
   ReleaseHandle blob_listener_;
+  const ReleaseHandle repair_throttle_ = context_.blobs.ThrottleRepair();
   std::string restoration_reason_;  // As VersionShards::waiting_reason.
   TimePoint delayed_at_;            // Last by a publication or a missing shard, which is no stall.
   TimePoint replanning_due_at_;

@@ -41,6 +41,26 @@ struct SlowLinkCluster : StorageCluster {
   Digest digest;
 };
 
+TEST(BlobSlowLinkTest, AThrottledRepairDelaysOnlyShardsWithTwoCopies) {
+  SlowLinkCluster cluster(1);
+  BlobDirectory& blobs = cluster.leader->blobs;
+  std::vector<Digest> shards;
+  for (char content = 'a'; content < 'm'; ++content)
+    shards.push_back(cluster.Store(std::string(1 << 20, content), {"worker-0", "worker-1"}));
+  const Digest last_copy = cluster.Store(std::string(1 << 20, 'z'), {"worker-0"});
+  cluster.SetChunkDelay([](const Address&, const Address&) { return 500ms; });
+  ReleaseHandle throttle = blobs.ThrottleRepair();
+  const ReleaseHandle version = blobs.AddVersionReference(shards, /*committed_at_ms=*/1);
+  const ReleaseHandle other_version = blobs.AddVersionReference({last_copy}, 1);
+  ASSERT_TRUE(cluster.simulator.RunUntil([&] { return blobs.AreDurable({last_copy}); }, 5s));
+  cluster.simulator.RunFor(800ms);
+  EXPECT_THAT(
+      std::ranges::count_if(shards, [&](Digest shard) { return blobs.AreDurable({shard}); }),
+      testing::AllOf(testing::Ge(2), testing::Le(6)));
+  throttle = {};
+  EXPECT_TRUE(cluster.simulator.RunUntil([&] { return blobs.AreDurable(shards); }, 1s));
+}
+
 TEST(BlobSlowLinkTest, AFetchLeavesASlowSource) {
   for (const char* slow_source : {"worker-0", "worker-1"}) {
     SlowLinkCluster cluster(16);
