@@ -52,7 +52,7 @@ FactorTable::FactorTable(const FactorSource& model, Side side, Executor& executo
   }
   features_ = features_.Slice(0, size() * rank_ * sizeof(float));
   biases_.resize(size());
-  index_.emplace(ids_);
+  index_.emplace(ids_, &executor);
 }
 
 }  // namespace dsgd

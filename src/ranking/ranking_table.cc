@@ -109,7 +109,7 @@ class TableWriter {
     for (const IdColumn& part : part_users)
       first_users_.push_back(first_users_.back() + part.size());
     const IdColumn users = ConcatenateIds(std::move(part_users));
-    const IdIndex index(users);
+    const IdIndex index(users, &executor_);
     summary.groups = GroupTable::Read(
         options_.rated_input, users.size(),
         [&](const IdColumn& ids) { return index.FindRows(ids); }, executor_);

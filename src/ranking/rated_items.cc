@@ -18,7 +18,7 @@ RatedItems::RatedItems(const InputSource& source, std::vector<IdColumn> part_use
     : first_users_{0}, extents_(part_users.size()) {
   for (const IdColumn& part : part_users) first_users_.push_back(first_users_.back() + part.size());
   const IdColumn user_ids = ConcatenateIds(std::move(part_users));
-  const IdIndex user_index(user_ids);
+  const IdIndex user_index(user_ids, &executor);
   const std::vector<InputSplit> splits = source.ListSplits().splits;
   RunParallelFor(executor, splits.size(), [&](size_t split) {
     std::vector<Pair> pairs;

@@ -29,7 +29,7 @@ class RefreshedModel final : public FactorSource {
       : model_(std::move(model)),
         refresh_(std::move(refresh)),
         refreshed_users_(ListUsers(*refresh_, executor)),
-        user_index_(refreshed_users_) {
+        user_index_(refreshed_users_, &executor) {
     const DatasetSummary& added = refresh_->GetInfo().dataset;
     DatasetSummary dataset = model_->GetInfo().dataset;
     dataset.user_count +=

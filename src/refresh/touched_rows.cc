@@ -42,7 +42,7 @@ class RowGatherer {
     for (const TouchedPart& part : parts_) {
       for (size_t row = 0; row < part.ids.size(); ++row) ids_.Append(part.ids[row]);
     }
-    index_.emplace(ids_);
+    index_.emplace(ids_, &executor);
     origins_.resize(ids_.size(), RowOrigin::kNew);
     rows_ = Buffer::Allocate(ids_.size() * layout.row_bytes);
   }
