@@ -16,6 +16,10 @@ namespace dsgd {
 namespace {
 
 constexpr double kRampEpochs = 4;
+// The penalty on all pairs over the regularization, in the epoch that reads random rows. With
+// shorter rows all dimensions would turn towards the strongest one, and with longer ones the
+// regularization would have no effect.
+constexpr double kInitialPenaltyRatio = 5;
 // Each user has this many further plays of the mean item. A user who has played only rare items
 // then gets a ranking by popularity rather than by their noise.
 constexpr double kPriorPlays = 0.5;
@@ -122,19 +126,37 @@ double GetLearningRateShare(double epoch_count) {
   return 1 / (1 + std::max(epoch_count + 1 - kFullRateEpochs, 0.0));
 }
 
-// Returns the scale of the random rows at which the penalty on all pairs is a few times the
-// regularization. With shorter rows all dimensions would turn towards the strongest one, and with
-// longer ones the regularization would have no effect.
-double GetInitialScale(const DatasetSummary& summary, const SolverParameters& solver,
-                       double regularization) {
-  constexpr double kPenaltyRatio = 5;
+// Scales the rows that `solver` reads, so that the mean penalty on all pairs is `penalty_ratio`
+// times the default regularization of a typical row.
+void ScaleFixedRows(const DatasetSummary& summary, double penalty_ratio, SolverParameters& solver) {
   const double count = summary.weighted_item_ratings;
   const double multiplier =
       solver.side == Side::kUsers ? 1 : std::sqrt(count) + solver.item_count_weight * count;
   const double mean_penalty =
       std::accumulate(solver.penalties.begin(), solver.penalties.begin() + solver.rank, 0.0) /
       solver.rank;
-  return std::sqrt(kPenaltyRatio * multiplier * regularization / mean_penalty);
+  solver.fixed_scale = static_cast<float>(
+      std::sqrt(penalty_ratio * multiplier * GetDefaultRegularization(summary) / mean_penalty));
+  for (float& penalty : solver.penalties) penalty *= solver.fixed_scale * solver.fixed_scale;
+}
+
+// Plans the first item epoch of a short schedule. An item's own random row is several times
+// stronger in its users than the mean of its taste, and cancelling it replaces two epochs.
+void PlanFirstItemSolution(const DatasetSummary& summary, SolverParameters& solver) {
+  // Users of random items are short, so the items' regularization would erase the small markets.
+  constexpr double kPenaltyRatio = 0.3;
+  constexpr double kCancelledShare = 0.8;
+  ScaleFixedRows(summary, kPenaltyRatio, solver);
+  const double deviation = summary.value_stddev * solver.value_multiplier;
+  const double mean_inverse_sqrt_count = summary.mean_sqrt_user_ratings *
+                                         static_cast<double>(summary.user_count) /
+                                         static_cast<double>(summary.training_count);
+  const double user_penalty =
+      kInitialPenaltyRatio * GetDefaultRegularization(summary) + solver.regularization;
+  solver.self_weights.assign(
+      solver.rank,
+      static_cast<float>(kCancelledShare * solver.fixed_scale * (1 + deviation * deviation) *
+                         mean_inverse_sqrt_count / user_penalty));
 }
 
 // `penalty_scale` is the ratio of solver.penalties to the users' mean squared factors.
@@ -166,10 +188,17 @@ double GetItemCountWeight(const DatasetSummary& summary) {
          summary.mean_sqrt_user_ratings;
 }
 
-bool SuitsPerturbation(const TrainingOptions& options, const DatasetSummary& summary) {
+bool SuitsItemStart(const TrainingOptions& options, const DatasetSummary& summary) {
   constexpr uint64_t kMinItemsPerDimension = 16;
   return ExcludeRefitRows(summary).item_count >= kMinItemsPerDimension * options.rank &&
          GetSparsity(summary) <= 0.5;
+}
+
+bool HasShortSchedule(const TrainingOptions& options, const DatasetSummary& summary,
+                      const proto::model::Schedule& schedule) {
+  return options.objective == Objective::kPlays &&
+         CountScheduleEpochs(schedule) == kShortScheduleEpochs &&
+         !StartsFromTrainedRows(schedule) && SuitsItemStart(options, summary);
 }
 
 void ScalePerturbedItems(const TrainingOptions& options, const DatasetSummary& all_rows,
@@ -210,10 +239,13 @@ DefaultOptions PlaysObjective::GetDefaultOptions(const DatasetSummary& summary) 
 }
 
 // A cold start scales the rows in its first epoch. In a warm start, new rows hardly disturb the
-// others.
-InitialValues PlaysObjective::GetInitialValues(const DatasetSummary& /*summary*/, Side /*side*/,
-                                               float /*rating_count*/) const {
-  return {.factor_norm = 0.03F};
+// others. Popular items are longer, since they have most of a taste's weight.
+InitialValues PlaysObjective::GetInitialValues(const DatasetSummary& summary, Side side,
+                                               float rating_count) const {
+  constexpr float kNorm = 0.03F;
+  if (side == Side::kUsers) return {.factor_norm = kNorm};
+  const double count_ratio = rating_count / std::max(summary.weighted_item_ratings, 1.0);
+  return {.factor_norm = kNorm * static_cast<float>(std::sqrt(ComputeFourthRoot(count_ratio)))};
 }
 
 BasisRule PlaysObjective::GetBasisRule(const DatasetSummary& summary) const {
@@ -239,8 +271,13 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   const bool has_plays = summary.value_mean > 1e-30;
   solver.value_offset = has_plays ? 0 : -1;
   solver.value_multiplier = has_plays ? static_cast<float>(1 / summary.value_mean) : 1;
-  solver.regularization =
-      static_cast<float>(*options.regularization * GetRegularizationShare(progress));
+  const bool is_short = HasShortSchedule(options, summary, schedule);
+  // The second solution of the items still has weak dimensions and unconverged norms, which lower
+  // penalties make up for.
+  constexpr double kLastItemPenaltyShare = 0.7;
+  const double penalty_share = is_short && epoch_count == 3 ? kLastItemPenaltyShare : 1;
+  solver.regularization = static_cast<float>(
+      *options.regularization * (is_short ? penalty_share : GetRegularizationShare(progress)));
   if (starts_from_items) {
     // The features of perturbed items are weak at first, like dimensions during the ramp.
     constexpr float kItemRegularizationShare = 0.8F;
@@ -258,22 +295,21 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
         static_cast<float>(mean_divisor / (1 + deviation * deviation));
   }
   const double alpha =
-      GetUnobservedWeight(summary) /
+      penalty_share * GetUnobservedWeight(summary) /
       (starts_from_items && solver.side == Side::kItems ? GetTasteCompetition(summary) : 1);
   solver.penalties = ScalePenalties(
       schedule.spectrum(),
       solver.side == Side::kUsers ? alpha / summary.mean_sqrt_user_ratings : alpha, options.rank);
-  if (progress == 0 && !schedule.spectrum().empty()) {
-    solver.fixed_scale =
-        static_cast<float>(GetInitialScale(summary, solver, GetDefaultRegularization(summary)));
-    for (float& penalty : solver.penalties) penalty *= solver.fixed_scale * solver.fixed_scale;
+  if (!schedule.spectrum().empty()) {
+    if (progress == 0) ScaleFixedRows(summary, kInitialPenaltyRatio, solver);
+    if (is_short && epoch_count == 1) PlanFirstItemSolution(summary, solver);
   }
   // The factors of the padding are 0, and any positive penalty keeps them so.
   std::fill(solver.penalties.begin() + options.rank, solver.penalties.end(), solver.penalties[0]);
   if (solver.side == Side::kUsers) {
     PlanPrior(schedule, solver);
   } else if (HasSparseUsers(summary) && !schedule.previous_spectrum().empty() &&
-             !(starts_from_items && epoch_count < 2)) {
+             !((starts_from_items || is_short) && epoch_count < 2)) {
     // The self term of a perturbed item is mostly its features, which are meant to stay.
     PlanSelfWeights(summary, schedule, *options.regularization / GetDefaultRegularization(summary),
                     solver);

@@ -40,9 +40,15 @@ class PlaysObjective final : public ObjectiveDefinition {
 // Returns SolverParameters::item_count_weight.
 double GetItemCountWeight(const DatasetSummary& summary);
 
-// Returns whether one epoch recovers from perturbed items (model/rows/perturbed_items.h). With few
-// items per dimension or few plays per user, an item mostly finds its own perturbed row again.
-bool SuitsPerturbation(const TrainingOptions& options, const DatasetSummary& summary);
+// Returns whether one item epoch recovers from random or perturbed items. With few items per
+// dimension or few plays per user, an item mostly finds its own initial row again.
+bool SuitsItemStart(const TrainingOptions& options, const DatasetSummary& summary);
+
+// The short schedule solves the users from random items, and then each side twice. It matches six
+// or eight epochs from random users (journal/design/short-schedule.md).
+inline constexpr uint32_t kShortScheduleEpochs = 5;
+bool HasShortSchedule(const TrainingOptions& options, const DatasetSummary& summary,
+                      const proto::model::Schedule& schedule);
 
 // Scales the transforms and the spectrum of `schedule`, which follow from the Gramian of perturbed
 // items, so that the next epoch gives the items their usual size.

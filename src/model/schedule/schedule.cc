@@ -258,6 +258,16 @@ bool HasNextEpoch(const TrainingOptions& options, const schema::Schedule& schedu
          CountEpochsSinceBest(schedule) < options.early_stopping_epochs;
 }
 
+// A ranking costs a tenth of an epoch, so the large jobs with a sampled holdout skip those of item
+// epochs and of the first epoch. Perturbed items, and the users solved from them, say nothing about
+// the model.
+bool SkipsRanking(const DatasetSummary& summary, const schema::Schedule& schedule) {
+  const auto epoch = static_cast<uint32_t>(schedule.history_size());
+  if (schedule.warm_start().starts_from_items() && epoch < kEpochsFromItems) return true;
+  return summary.holdout_user_fraction > 0 &&
+         (epoch == 1 || (schedule.epochs_planned() - epoch) % 2 == 1);
+}
+
 // Returns the schedule of a refit, which keeps the results of `validated`.
 schema::Schedule StartRefit(const TrainingOptions& options, const DatasetSummary& summary,
                             const schema::Schedule& validated) {
@@ -319,14 +329,9 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   if (stops_early && finished == schema::PASS_KIND_EVALUATE) UpdateBestEpoch(schedule);
   const bool has_next_epoch = HasNextEpoch(options, schedule);
   // The RMSE of a training pass lags the rows at its end, so it cannot select the best epoch.
-  // A ranking costs a tenth of an epoch, so the large jobs with a sampled holdout skip those of
-  // item epochs. Perturbed items, and the users solved from them, say nothing about the model.
-  const bool skips_ranking = (summary.holdout_user_fraction > 0 &&
-                              (schedule.epochs_planned() - schedule.history_size()) % 2 == 1) ||
-                             (schedule.warm_start().starts_from_items() &&
-                              std::cmp_less(schedule.history_size(), kEpochsFromItems));
-  const bool evaluates_epoch = stops_early || (IsValidatedByRanking(options.objective) &&
-                                               !IsRefit(schedule) && !skips_ranking);
+  const bool evaluates_epoch =
+      stops_early || (IsValidatedByRanking(options.objective) && !IsRefit(schedule) &&
+                      !SkipsRanking(summary, schedule));
   // The pass after the last epoch of a sampled holdout also commits the copies of its users.
   if (finished == schema::PASS_KIND_TRAIN &&
       (HasValidation(options, summary) || summary.holdout_user_fraction > 0) &&

@@ -87,7 +87,7 @@ std::string DescribeOptionChange(const ModelMetadata& metadata, const TrainingOp
 bool StartsFromItems(const TrainingOptions& options, const DatasetSummary& summary) {
   return SolvesSides(options) && options.epochs.value_or(kEpochsFromItems) == kEpochsFromItems &&
          options.initialization == Initialization::kPerturbed &&
-         options.early_stopping_epochs == 0 && SuitsPerturbation(options, summary);
+         options.early_stopping_epochs == 0 && SuitsItemStart(options, summary);
 }
 
 // Solving epochs converge to the minimum of the loss, which can rank 10% worse than an early

@@ -50,6 +50,7 @@ void ScaleItemStart(const ItemPlan& plan, const RowState& state, float* factors)
   // Very unequal weights overstate the term, which then amplifies the row in every epoch.
   constexpr float kMaxSelfShare = 2;
   const SolverParameters& parameters = plan.parameters;
+  const float max_self_share = kMaxSelfShare * parameters.fixed_scale;
   const float sqrt_count = 1 / state.GetInverseSqrtCount();
   const float regularization = parameters.GetItemRegularization(state);
   const float retained_share = 1 - parameters.learning_rate;
@@ -57,7 +58,7 @@ void ScaleItemStart(const ItemPlan& plan, const RowState& state, float* factors)
     const float self_weight = parameters.self_weights.empty() ? 0 : parameters.self_weights[k];
     const float self_share =
         sqrt_count * sqrt_count * self_weight / (parameters.penalties[k] + regularization);
-    factors[k] *= (retained_share - std::min(self_share, kMaxSelfShare)) / plan.whitening[k];
+    factors[k] *= (retained_share - std::min(self_share, max_self_share)) / plan.whitening[k];
   }
 }
 
