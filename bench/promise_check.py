@@ -35,6 +35,7 @@ from support.history import MODEL, train_reference
 from support.local_cluster import LocalCluster, wait_until
 from support.progress_trace import count_repeated_sub_epochs
 from support.transfer_clients import TransferClients
+from support.visit_trace import group_by_epoch
 
 COPY_COUNT = 3  # Of a shard, and of a segment.
 MIN_STRIPED_BYTES = 128 << 10
@@ -396,7 +397,8 @@ def summarize_run(scenario: FaultScenario, faults: RandomFaults) -> dict[str, An
     for job in scenario.cluster.run_json("job", "list"):
         events = scenario.trace.list_events(job["job_id"])
         owners = defaultdict(set)
-        for event in events + scenario.trace.list_visit_events(job["job_id"]):
+        visit_events = scenario.trace.list_visit_events(job["job_id"])
+        for event in events + visit_events:
             if event.get("is_owner"):
                 owners[event["segment"]].add(event["pid"])
             for name, start_time, end_time in faults.silent_intervals:
@@ -404,6 +406,11 @@ def summarize_run(scenario: FaultScenario, faults: RandomFaults) -> dict[str, An
                 assert not is_in_interval, f"P5: a worker trains while it is cut off: {event}"
         stripe_counts = [len(event["finished_steps"]) for event in events]
         counts["committed"] += 1
+        counts["had_visits"] += bool(visit_events)
+        counts["resumed_visits_from_a_cut"] += any(
+            len({event["generation"] for event in epoch}) > 1
+            for epoch in group_by_epoch(visit_events).values()
+        )
         counts["checked_recovered_placements"] += check_replicas(events, faults.recovery_reports)
         counts["had_unequal_segments"] += max(stripe_counts) > min(stripe_counts) + 1
         counts["changed_an_owner"] += any(len(pids) > 1 for pids in owners.values())

@@ -148,10 +148,11 @@ void AddSubmitCommand(CLI::App& app) {
   AddRequestField<uint32_t>(job, "--replicas", "/replicas",
                             "Copies of each segment during training (default: 3)", request)
       ->check(CLI::Range(1, 3));
-  AddRequestField<double>(job, "--audit-fraction", "/audit_fraction",
-                          "Train each block of an item epoch once, and repeat this share on a "
-                          "second replica (default: every replica trains it)",
-                          request)
+  AddRequestField<double>(
+      job, "--audit-fraction", "/audit_fraction",
+      "The share of an item epoch that a second replica repeats, to find faulty "
+      "hardware. With 1, the default, every replica trains each block",
+      request)
       ->check(CLI::Range(0.0, 1.0));
   job.add_option("--warm-start", arguments->warm_start,
                  "Align with NAME or NAME@VERSION; ratings also start from its rows");

@@ -24,15 +24,24 @@ uint64_t CountBitmapItems(ItemBitmap bitmap) {
   return count;
 }
 
-std::vector<uint32_t> ListBitmapItems(ItemBitmap bitmap) {
-  std::vector<uint32_t> items(CountBitmapItems(bitmap));
-  auto output = items.begin();
-  for (uint32_t index = 0; index < bitmap.size(); ++index) {
-    for (uint64_t word = bitmap[index]; word != 0; word &= word - 1) {
-      *output++ = index * 64 + std::countr_zero(word);
+uint64_t CountBitmapItems(ItemBitmap bitmap, uint32_t end_item) {
+  if (end_item / 64 >= bitmap.size()) return CountBitmapItems(bitmap);
+  return CountBitmapItems(bitmap.first(end_item / 64)) +
+         std::popcount(bitmap[end_item / 64] & ((uint64_t{1} << end_item % 64) - 1));
+}
+
+std::vector<uint32_t> ListBitmapItems(ItemBitmap bitmap, ItemInterval items) {
+  std::vector<uint32_t> offsets(CountBitmapItems(bitmap, items.end) -
+                                CountBitmapItems(bitmap, items.first));
+  auto output = offsets.begin();
+  uint64_t mask = UINT64_MAX << items.first % 64;
+  for (uint32_t index = items.first / 64; output != offsets.end(); ++index, mask = UINT64_MAX) {
+    for (uint64_t word = bitmap[index] & mask; word != 0 && output != offsets.end();
+         word &= word - 1) {
+      *output++ = index * 64 + std::countr_zero(word) - items.first;
     }
   }
-  return items;
+  return offsets;
 }
 
 ColumnItems ColumnItems::Allocate(std::vector<uint32_t> column_sizes) {

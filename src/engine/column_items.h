@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "model/blocks/block_entry.h"
 
 namespace dsgd {
 
@@ -14,7 +15,9 @@ using ItemBitmap = std::span<const uint64_t>;
 
 inline uint64_t CountBitmapWords(uint64_t item_count) { return (item_count + 63) / 64; }
 uint64_t CountBitmapItems(ItemBitmap bitmap);
-std::vector<uint32_t> ListBitmapItems(ItemBitmap bitmap);  // Ascending.
+uint64_t CountBitmapItems(ItemBitmap bitmap, uint32_t end_item);
+// Returns the items in `items`, ascending and counted from items.first.
+std::vector<uint32_t> ListBitmapItems(ItemBitmap bitmap, ItemInterval items = {});
 
 // One bitmap per column. The i-th set bit is item i of the segment's blocks and routes.
 struct ColumnItems {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/validation.h"
+#include "engine/column_part.h"
 
 namespace dsgd {
 namespace {
@@ -41,8 +42,9 @@ std::vector<int32_t> EncodeColumnLedger(const Grid& grid, uint32_t column,
     if (visit.generation != previous.generation) {
       values.insert(values.end(), {0, static_cast<int32_t>(visit.generation), 0});
     }
-    const std::array step = {MeasureExtent(grid, column, previous.end_position, visit.end_position),
-                             static_cast<int32_t>(visit.node - previous.node)};
+    const std::array step = {
+        MeasureExtent(grid, column, previous.end_position % grid.size, visit.end_position),
+        static_cast<int32_t>(visit.node - previous.node)};
     if (!values.empty() && values.end()[-3] > 0 &&
         std::ranges::equal(step, std::span(values).last(2))) {
       ++values.end()[-3];
@@ -59,12 +61,15 @@ ColumnLedger DecodeColumnLedger(const Grid& grid, uint32_t column, uint32_t node
   RequireValid(values.size() % 3 == 0, kSubject, "size");
   ColumnLedger ledger;
   LedgerVisit visit;
+  uint32_t finished_count = 0;
   for (; !values.empty(); values = values.subspan(3)) {
     if (values[0] == 0) visit.generation = values[1];
     for (int32_t count = 0; count < values[0]; ++count) {
-      visit.end_position = ApplyExtent(grid, column, visit.end_position, values[1]);
+      visit.end_position = ApplyExtent(grid, column, visit.end_position % grid.size, values[1]);
       visit.node += values[2];
       RequireValid(visit.node < node_count, kSubject, "node");
+      finished_count += visit.end_position == grid.size ? 1 : 0;
+      RequireValid(finished_count <= kMaxColumnPartCount, kSubject, "number of parts");
       ledger.push_back(visit);
     }
   }

@@ -1,4 +1,5 @@
-// The ledger of a column in an item epoch: who trained it on which stripes.
+// The ledger of a column in an item epoch: who trained it on which stripes. It has the visits of
+// each part in turn (engine/column_part.h).
 #pragma once
 
 #include <cstdint>
@@ -12,7 +13,7 @@ namespace dsgd {
 struct LedgerVisit {
   bool operator==(const LedgerVisit&) const = default;
 
-  uint32_t end_position = 0;  // It starts where the previous visit ends.
+  uint32_t end_position = 0;  // It starts where the previous visit of its part ends.
   uint32_t node = 0;
   uint32_t generation = 0;
 };

@@ -28,7 +28,7 @@ inline bool LendsSegment(PassSchedule schedule) {
 
 struct LentStripe {
   Buffer user_rows;  // Only in an item epoch.
-  // The home column from PackColumn, or SolvedColumn::packed if `is_solved`.
+  // The home column from PackColumn. It is empty if `is_solved`.
   Buffer packed_column;
   // These are set only after a snapshot.
   uint32_t finished_sub_epochs = 0;

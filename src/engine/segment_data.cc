@@ -163,13 +163,16 @@ uint32_t SegmentData::GetColumnSize(uint32_t column) const {
                                  : column_items.sizes.AsSpan<uint32_t>()[column];
 }
 
-std::vector<uint32_t> SegmentData::ListColumnItems(uint32_t column) const {
-  if (grid.segment_count == 1 || routes.GetRowCount(column) == GetColumnSize(column)) return {};
-  std::vector<uint32_t> items = ListBitmapItems(column_items.GetBitmap(column));
-  RequireValid(items.size() == routes.GetRowCount(column) &&
-                   (items.empty() || items.back() < GetColumnSize(column)),
+BlockItems SegmentData::FindBlockItems(uint32_t column, ItemInterval items) const {
+  if (grid.segment_count == 1 || routes.GetRowCount(column) == GetColumnSize(column))
+    return {items};
+  const ItemBitmap bitmap = column_items.GetBitmap(column);
+  const auto first = static_cast<uint32_t>(CountBitmapItems(bitmap, items.first));
+  RequireValid(CountBitmapItems(bitmap) == routes.GetRowCount(column) &&
+                   CountBitmapItems(bitmap, GetColumnSize(column)) == routes.GetRowCount(column),
                kSegmentSubject, "item bitmap");
-  return items;
+  std::vector<uint32_t> offsets = ListBitmapItems(bitmap, items);
+  return {{first, first + static_cast<uint32_t>(offsets.size())}, std::move(offsets)};
 }
 
 std::vector<Buffer> SegmentData::Encode() const {

@@ -46,6 +46,13 @@ inline uint32_t GetRemoteHopBound(const Grid& grid) {
   return std::min(grid.segment_count, kMaxHopCount + 1);
 }
 
+// The items of an interval of a whole column that a segment has rows for.
+struct BlockItems {
+  ItemInterval interval;  // Their indices in the segment's blocks.
+  // For each of them, its distance from the start of the column's interval. Empty if it has all.
+  std::vector<uint32_t> offsets;
+};
+
 struct SegmentData {
   // The first buffer describes the others, which are shared and not copied. Decode throws
   // kCorruption; it validates the layout and does not read the ratings.
@@ -61,9 +68,8 @@ struct SegmentData {
 
   // Returns the number of items of the whole column.
   uint32_t GetColumnSize(uint32_t column) const;
-  // Returns, for each item index of the blocks of `column`, its index in the whole column. The
-  // result is empty if the two are equal. Throws kCorruption.
-  std::vector<uint32_t> ListColumnItems(uint32_t column) const;
+  // `items` is within GetColumnSize(column). Throws kCorruption.
+  BlockItems FindBlockItems(uint32_t column, ItemInterval items) const;
 
   Grid grid;
   uint32_t segment = 0;

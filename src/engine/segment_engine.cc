@@ -340,7 +340,7 @@ class SegmentEngine::State : public std::enable_shared_from_this<State> {
       return;
     } else {
       if (segment_.SolvesColumns()) segment_.SolveColumn(batch.index);
-      if (batch.column) segment_.UnpackColumn(batch.index, *std::move(batch.column));
+      if (batch.column) segment_.UnpackColumn(batch.index, *batch.column);
       segment_.FinishStripe(batch.index);
     }
     batch.work_bytes = (stripe.GetUserCount() + stripe.GetItemCount()) * row_bytes_;

@@ -70,6 +70,7 @@ struct EngineOptions {
   // Otherwise the ring runs such an epoch, with the same result.
   bool runs_waves = false;
   bool runs_visits = false;
+  uint32_t column_part_count = 1;  // With runs_visits.
   // With runs_visits, in a grid of one segment: the engine lends nothing, and solves each column in
   // one visit of all stripes. So only the running columns are packed.
   bool solves_columns = false;

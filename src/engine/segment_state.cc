@@ -68,7 +68,8 @@ void SegmentState::BeginStripe(uint32_t index) {
   if (GetSchedule() == PassSchedule::kWaves) {
     stripe.packed_column = pass_->GetUserEpoch()->PackColumn(stripe.rows.items);
   } else if (GetSchedule() == PassSchedule::kVisits && !SolvesColumns()) {
-    stripe.packed_column = pass_->GetItemEpoch()->PackColumn(stripe.rows.items);
+    stripe.packed_column =
+        pass_->GetItemEpoch()->PackColumn(stripe.rows.items, engine_options_.column_part_count);
   }
   stripe.visited_columns.assign((data_->grid.size + 63) / 64, 0);
   stripe.phase = StripePhase::kRunning;
@@ -124,14 +125,13 @@ void SegmentState::SolveColumn(uint32_t index) {
   VisitResult result =
       epoch.RunVisit(index, epoch.PackColumn(stripes_[index].rows.items), stripes, executor_);
   UnpackColumn(index, {std::move(result.packed), grid_size, grid_size, result.rating_count});
-  stripes_[index].packed_column = {};
 }
 
-void SegmentState::UnpackColumn(uint32_t index, SolvedColumn column) {
+void SegmentState::UnpackColumn(uint32_t index, const SolvedColumn& column) {
   Stripe& stripe = stripes_[index];
   stripe.rows.items.MakeUnique();
   pass_->GetItemEpoch()->UnpackColumn(column.packed, stripe.rows.items, stripe.statistics);
-  stripe.packed_column = std::move(column.packed);
+  stripe.packed_column = {};
   stripe.summary.block_count = column.block_count;
   stripe.summary.distinct_column_count = column.distinct_stripe_count;
   stripe.summary.rating_count = column.rating_count;

@@ -54,7 +54,7 @@ class SegmentState {
   // trained.
   uint64_t RunWave(uint32_t index, const Wave& wave, uint32_t sub_epoch_bound);
   void SolveColumn(uint32_t index);  // After every stripe has begun.
-  void UnpackColumn(uint32_t index, SolvedColumn column);
+  void UnpackColumn(uint32_t index, const SolvedColumn& column);
   void FinishStripe(uint32_t index);
 
   // Call it when every stripe has begun, and none is running.

@@ -1,4 +1,4 @@
-// One visit of an item epoch: a worker trains a column on its next stripes. The column's position
+// One visit of an item epoch: a worker trains a part of a column on its next stripes. Its position
 // is the number of stripes that have trained it, so its next one is (column + position) mod d.
 #pragma once
 
@@ -10,12 +10,13 @@
 #include "base/buffer.h"
 #include "base/executor.h"
 #include "engine/column_ledger.h"
+#include "engine/column_part.h"
 #include "engine/lent_segment.h"
 
 namespace dsgd {
 
-// A column at one position. All correct states of a position are equal, but for their ledgers.
-struct ColumnState {
+// A part at one position. All correct states of a position are equal, but for their ledgers.
+struct PartState {
   uint32_t position = 0;
   Buffer packed;        // Empty at position 0, which the replicas of its home have.
   uint64_t digest = 0;  // Of `packed`.
@@ -30,8 +31,8 @@ struct VisitAudit {
 };
 
 struct Visit {
-  uint32_t column = 0;
-  ColumnState input;
+  ColumnPart part;
+  PartState input;
   std::optional<VisitAudit> expected;  // It ends at or before end_position.
   uint32_t end_position = 0;
   // The stripes from end_position to here are computed only for the next trainer's audit.
@@ -39,14 +40,14 @@ struct Visit {
 };
 
 struct VisitOutput {
-  ColumnState state;  // With the ledger of the input.
+  PartState state;  // With the ledger of the input.
   std::optional<VisitAudit> audit;
 };
 
 using LentSegments = std::map<uint32_t, std::shared_ptr<const LentSegment>>;  // By segment.
 
 // Throws kCorruption unless `state` matches its digest.
-void VerifyColumn(uint32_t column, const ColumnState& state);
+void VerifyState(uint32_t column, const PartState& state);
 
 // `segments` have all stripes of `visit`. Throws kCorruption if the input or the audit does not
 // match its digest.

@@ -109,7 +109,9 @@ void WavePlan::FillColumn(size_t index, const Buffer& packed, std::byte* storage
     const SegmentData& data = *participants[reader.participant].lent->data;
     auto* indices = reinterpret_cast<uint32_t*>(storage + *reader.indices_offset);
     if (column.bitmap.empty()) {
-      std::ranges::copy(data.ListColumnItems(column.column), indices);
+      std::ranges::copy(
+          data.FindBlockItems(column.column, {0, data.GetColumnSize(column.column)}).offsets,
+          indices);
       continue;
     }
     const ItemBitmap items = data.column_items.GetBitmap(column.column);

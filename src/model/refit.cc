@@ -61,15 +61,17 @@ StripeData CreateRefitStripe(StripeData stripe) {
   return stripe;
 }
 
-std::vector<BlockEntry> MergeRefitBlock(const StripeData& stripe, uint32_t column) {
+std::vector<BlockEntry> MergeRefitBlock(const StripeData& stripe, uint32_t column,
+                                        ItemInterval items) {
   const auto get_key = [](uint32_t item, uint32_t user) { return uint64_t{item} << 32 | user; };
   std::vector<std::pair<uint64_t, float>> changes;
   changes.reserve(stripe.refit.GetRatingCount(column) + 1);
-  VisitRatings(stripe.refit.DecodeBlock(column), [&](uint32_t item, uint32_t user, float value) {
-    changes.emplace_back(get_key(item, user), value);
-  });
+  VisitRatings(stripe.refit.DecodeBlock(column, items),
+               [&](uint32_t item, uint32_t user, float value) {
+                 changes.emplace_back(get_key(item, user), value);
+               });
   changes.emplace_back(UINT64_MAX, 0);  // A sentinel.
-  const DecodedBlock training = stripe.training.DecodeBlock(column);
+  const DecodedBlock training = stripe.training.DecodeBlock(column, items);
   std::vector<BlockEntry> merged(training.size() + 2 * changes.size());
   BlockWriter writer(merged.data());
   auto change = changes.begin();

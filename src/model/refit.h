@@ -37,7 +37,8 @@ DatasetSummary GetPassSummary(DatasetSummary summary, const PassSpec& spec);
 StripeData CreateRefitStripe(StripeData stripe);
 
 // Returns the pairs of both tables in `column`. A pair that is in both has the value in
-// stripe.refit.
-std::vector<BlockEntry> MergeRefitBlock(const StripeData& stripe, uint32_t column);
+// stripe.refit. Pairs outside `items` may be missing or have the other value.
+std::vector<BlockEntry> MergeRefitBlock(const StripeData& stripe, uint32_t column,
+                                        ItemInterval items = {});
 
 }  // namespace dsgd

@@ -16,7 +16,7 @@ namespace {
 // Enough for 1 GB/s at a round trip of 3 ms. More would only lengthen the queues on the path, in
 // which other channels wait too.
 constexpr uint64_t kWindowBytes = 3 << 20;
-constexpr uint64_t kMinStripedBytes = StripedNetwork::kChunkBytes / 2;
+constexpr uint64_t kMinStripedBytes = StripedNetwork::kChunkBytes / 8;
 // Training packets up to this size overtake larger ones, and are reassembled in pooled buffers.
 constexpr uint64_t kMaxParcelBytes = 8 << 20;
 // Further peers get parcels over one connection each. Their number provides the parallel flows, and

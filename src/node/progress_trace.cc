@@ -43,8 +43,11 @@ Json DescribeProgress(const ProgressEvent& event) {
 }
 
 Json DescribeVisit(const VisitEvent& event) {
-  Json fields = {
-      {"grid_size", event.grid.size}, {"column", event.column}, {"position", event.position}};
+  Json fields = {{"grid_size", event.grid.size},
+                 {"part_count", event.part.count},
+                 {"column", event.part.column},
+                 {"part", event.part.index},
+                 {"position", event.position}};
   if (event.is_visit) {
     fields["end_position"] = event.end_position;
     fields["audit_end_position"] = event.audit_end_position;

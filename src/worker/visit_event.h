@@ -3,11 +3,12 @@
 #include <cstdint>
 #include <string_view>
 
+#include "engine/column_part.h"
 #include "engine/grid.h"
 
 namespace dsgd {
 
-// In an item epoch, a worker starts a visit or keeps a state of a column. Traces of these events
+// In an item epoch, a worker starts a visit or keeps a state of a part. Traces of these events
 // let a test count each block's trainers and copies.
 struct VisitEvent {
   std::string_view job_id;
@@ -16,7 +17,7 @@ struct VisitEvent {
   uint64_t generation = 0;
   uint32_t pass = 0;
   Grid grid;
-  uint32_t column = 0;
+  ColumnPart part;
   bool is_visit = false;
   uint32_t position = 0;  // Of the state, or of the visit's input.
   // Of a visit, as in engine/visit_task.h.

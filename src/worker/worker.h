@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/event_loop.h"
 #include "base/executor.h"
@@ -46,6 +47,8 @@ struct WorkerContext {
   std::function<void()> replace_busy_threads;
   // Its result is held during ingest. May be empty.
   std::function<ReleaseHandle()> reserve_ingest_heap;
+  // Replaces CountColumnParts, so that a small job has several. It is equal on all workers.
+  std::optional<uint32_t> column_part_count;
 };
 
 // It runs on the event loop. The executor must have stopped before the worker is destroyed.

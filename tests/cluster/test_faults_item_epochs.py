@@ -22,7 +22,7 @@ def pause_in_item_epoch(scenario, job_id, name):
         own_events = [event for event in events if event["worker"] == name]
         final_count = sum(event["position"] == GRID_SIZE for event in own_events)
         # Its three segments have more home columns than that.
-        return any(map(is_visit, own_events)) and final_count < 3
+        return any(map(is_visit, own_events)) and final_count < 3 * events[0]["part_count"]
 
     def try_pause():
         if not is_in_progress(list_newest_events()):
@@ -90,7 +90,7 @@ def test_three_holders_of_the_same_columns_get_sigterm(start_scenario):
     assert sum_lost_blocks(scenario, job_id) == 0
 
 
-@pytest.mark.parametrize("fraction", [0, 1])
+@pytest.mark.parametrize("fraction", [0, 1 - 1e-9])
 def test_each_block_is_trained_once_and_audited_as_requested(start_scenario, fraction):
     scenario = start_scenario()
     job_id = scenario.submit(describe_job(4, "plays"), "--audit-fraction", fraction)
@@ -101,8 +101,8 @@ def test_each_block_is_trained_once_and_audited_as_requested(start_scenario, fra
         visits = list(filter(is_visit, events))
         assert sum(map(count_blocks, visits)) == GRID_SIZE**2
         workers = Counter(
-            (visit["column"], position, visit["worker"])
+            (visit["column"], visit["part"], position, visit["worker"])
             for visit in visits
             for position in range(visit["position"], visit["audit_end_position"])
         )
-        assert len(workers) == (1 + fraction) * GRID_SIZE**2
+        assert len(workers) == (1 + round(fraction)) * GRID_SIZE**2 * visits[0]["part_count"]

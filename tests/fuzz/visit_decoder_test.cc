@@ -16,7 +16,7 @@ std::unique_ptr<VisitProtocol> CreateProtocol() {
   VisitCluster cluster({.worker_count = kWorkerCount, .grid_size = kGridSize});
   auto protocol = std::make_unique<VisitProtocol>(
       VisitParameters{.grid = {kGridSize, kWorkerCount}, .copy_count = 3},
-      [](uint32_t, const ColumnState&) {});
+      [](uint32_t, const PartState&) {});
   protocol->SetPlacement(std::make_shared<const Placement>(cluster.placement));
   protocol->GetInventory();
   return protocol;
@@ -27,12 +27,12 @@ void RunVisits(VisitProtocol& protocol) {
     EXPECT_LE(visit->audit_end_position, kGridSize);
     VisitOutput output{visit->input};
     output.state.position = visit->end_position;
-    protocol.FinishVisit(visit->column, output);
+    protocol.FinishVisit(visit->part.GetId(), output);
   }
 }
 
-void SetHolders(proto::visit::ColumnHolders& holders, uint32_t column) {
-  holders.set_column(column);
+void SetHolders(proto::visit::PartHolders& holders, uint32_t part) {
+  holders.set_part(part);
   holders.set_started_position(3);
   holders.add_nodes(3);
   holders.add_positions(3);
@@ -40,7 +40,7 @@ void SetHolders(proto::visit::ColumnHolders& holders, uint32_t column) {
 
 TEST(VisitDecoderTest, Message) {
   proto::visit::VisitMessage valid;
-  proto::visit::ColumnState& state = *valid.add_states();
+  proto::visit::PartState& state = *valid.add_states();
   SetHolders(*state.mutable_holders(), 9);
   SetHolders(*valid.add_notices(), 10);
   state.set_position(3);
@@ -60,7 +60,7 @@ TEST(VisitDecoderTest, Message) {
 
 TEST(VisitDecoderTest, Cut) {
   proto::visit::ColumnInventory valid;
-  for (const uint32_t column : {1, 9, 10}) SetHolders(*valid.add_columns(), column);
+  for (const uint32_t part : {1, 9, 10}) SetHolders(*valid.add_parts(), part);
   RunMutations(5000, [&](Mutator& mutator) {
     const auto protocol = CreateProtocol();
     protocol->SetCut(ParseProto<proto::visit::ColumnInventory>(

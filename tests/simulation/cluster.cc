@@ -53,7 +53,8 @@ SimulatedCluster::Process::Process(SimulatedCluster& cluster, const NodeIdentity
       .open_input =
           [&cluster](const InputOptions& input, Objective, const AllowedRoots&) {
             return cluster.scenario.inputs.at(input.inputs[0]);
-          }});
+          },
+      .column_part_count = cluster.scenario.column_part_count});
 }
 
 SimulatedCluster::SimulatedCluster(Simulator& simulator, const Scenario& scenario)

@@ -20,7 +20,7 @@ class Detour : public testing::TestWithParam<EpochKind> {
     request.options.epochs = 40;
     request.options.objective =
         GetParam() == EpochKind::kRatings ? Objective::kRatings : Objective::kPlays;
-    request.audit_fraction.reset();
+    request.audit_fraction = 1;
     if (GetParam() == EpochKind::kPlaysWithVisits) request.audit_fraction = 0.01;
   }
 };

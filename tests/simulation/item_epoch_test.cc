@@ -18,7 +18,8 @@ constexpr uint32_t kGridSize = 48;
 void UsePlays(Scenario& scenario) {
   scenario.worker_count = scenario.domain_count = kWorkerCount;
   scenario.cpu_counts.clear();
-  scenario.jobs[0].request.audit_fraction = scenario.jobs[0].request.audit_fraction.value_or(0.01);
+  std::optional<double>& audit_fraction = scenario.jobs[0].request.audit_fraction;
+  if (audit_fraction.value_or(1) == 1) audit_fraction = 0.01;
   TrainingOptions& options = scenario.jobs[0].request.options;
   options.objective = Objective::kPlays;
   options.epochs = 4;
@@ -38,7 +39,7 @@ std::vector<std::string> WaitForHolders(Script& script) {
   auto on_visit = std::exchange(script.cluster.on_visit, nullptr);
   script.cluster.on_visit = [&](const std::string& name, const VisitEvent& event) {
     on_visit(name, event);
-    std::vector<std::string>& names = trainers[event.column];
+    std::vector<std::string>& names = trainers[event.part.GetId()];
     if (event.is_visit && std::ranges::count(names, name) == 0) names.push_back(name);
     if (names.size() == 4 && holders.empty()) holders.assign(names.begin() + 1, names.end());
   };

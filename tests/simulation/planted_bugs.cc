@@ -56,7 +56,7 @@ void BugPlanter::ChangePeerMessage(const Address& receiver, Packet& packet) {
         std::max(message.generation(), trace_.GetGeneration(receiver, GetRunOrder(message.run()))));
   } else if (bug_ == PlantedBug::kNoThirdCopy) {
     if (!message.has_visits()) return;
-    for (proto::visit::ColumnHolders& notice : *message.mutable_visits()->mutable_notices()) {
+    for (proto::visit::PartHolders& notice : *message.mutable_visits()->mutable_notices()) {
       if (notice.positions().empty()) continue;
       notice.add_nodes((message.sender() + 1) % 4);
       notice.add_positions(notice.positions(0));

@@ -64,8 +64,10 @@ void AddJob(Simulator& simulator, uint64_t seed, Scenario& scenario,
   options.rotation = simulator.DrawBool(0.1) ? Rotation::kWholeColumn : Rotation::kSparse;
   if (simulator.DrawBool(0.5)) options.item_precision = ItemPrecision::kCompact;
   request.replica_count = simulator.DrawBool(0.85) ? 3 : 1 + simulator.DrawInteger(2);
-  request.audit_fraction = std::array{0.0, 0.01, 0.2, 0.2, 1.0}[options.seed / 7 % 5];
-  if (seed < kFirstPlaysSeed && options.seed / 35 % 3 > 0) request.audit_fraction.reset();
+  request.audit_fraction = std::array{0.0, 0.01, 0.2, 0.2, 0.999}[options.seed / 7 % 5];
+  if (seed < kFirstPlaysSeed && options.seed / 35 % 3 > 0) {
+    request.audit_fraction = options.seed / 35 % 3 == 1 ? std::optional(1.0) : std::nullopt;
+  }
   request.checkpoint_interval_seconds = DrawElement(simulator, std::array{0.0, 0.0, 0.2, 60.0});
 
   const uint64_t rating_count = DrawElement(simulator, std::array{60, 300, 1000});
@@ -190,6 +192,7 @@ Scenario Scenario::Draw(Simulator& simulator, uint64_t seed) {
   if (has_priorities) AddPrioritizedJobs(simulator, seed, scenario);
   AddFaults(simulator, seed, scenario);
   const uint64_t job_seed = scenario.jobs.front().request.options.seed;
+  scenario.column_part_count = 1 + job_seed / 4 % 3;
   scenario.cpu_counts = DrawCpuCounts(job_seed);
   if (job_seed % 4 < 2) scenario.relay_group_count = 1 + job_seed % 4;
   if (seed >= kFirstSlowRepairSeed)

@@ -118,6 +118,7 @@ struct Scenario {
   std::vector<uint32_t> host_domains;  // By host, repeated as needed. It overrides `domain_count`.
   uint32_t workers_per_host = 1;       // With more, the workers are named "host-H:INDEX".
   uint32_t thread_count = 1;
+  uint32_t column_part_count = 1;
   uint64_t memory_limit_bytes = UINT64_MAX;
   bool needs_memory_of_all_workers = false;  // An ingest on fewer may restart without a failure.
   uint64_t segment_cache_bytes = UINT64_MAX;

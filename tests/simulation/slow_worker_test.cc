@@ -59,6 +59,21 @@ TEST(SlowWorker, ASlowLinkIsReplacedWithoutARestart) {
       UseManyItemRows);
 }
 
+TEST(SlowWorker, ASlowLinkIsReplacedInAJobWithVisits) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        WaitForReplacementOfSlowWorker(script);
+        EXPECT_LT(script.history.state.epochs_committed(), 20);
+        EXPECT_GT(script.record.path_counts["item epoch with visits"], 0);
+        ExpectCommitInAttempt(script, 1);
+      },
+      [](Scenario& scenario) {
+        UseManyItemRows(scenario);
+        scenario.jobs[0].request.options.objective = Objective::kPlays;
+        scenario.jobs[0].request.audit_fraction = 0.01;
+      });
+}
+
 TEST(SlowWorker, IsUsedAgainWhenTooFewOthersRemain) {
   ExpectScriptToPass(
       [](Script& script) {

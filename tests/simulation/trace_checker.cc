@@ -315,8 +315,8 @@ void TraceChecker::ObserveCommand(const Packet& packet) {
   PassSpec pass = PassSpec::Decode(packet.attachments.at(0));
   auto& passes = runs_[GetRunOrder(command.run())].passes;
   const Json& request = history_.jobs.at(runs_[GetRunOrder(command.run())].job_id).request;
-  if (pass.solved_side == Side::kUsers || (pass.solved_side && request.contains("audit_fraction")))
-    pass.rotates = false;
+  const bool has_visits = request.value("audit_fraction", 1.0) < 1;
+  if (pass.solved_side == Side::kUsers || (pass.solved_side && has_visits)) pass.rotates = false;
   const auto entry = passes.try_emplace(pass.index, pass).first;
   if (pass.index < passes.rbegin()->first) record_.CountPath("older pass released again");
   record_.Require(entry->second.parameters == pass.parameters,
@@ -473,7 +473,7 @@ void TraceChecker::DeliverTraining(const std::string& receiver, Packet& packet) 
 
 // An audit must find the change even without the digest that travels with the column.
 void TraceChecker::CorruptColumn(proto::job::PeerMessage message, Packet& packet) {
-  proto::visit::ColumnState& state = *message.mutable_visits()->mutable_states(0);
+  proto::visit::PartState& state = *message.mutable_visits()->mutable_states(0);
   Buffer& packed = packet.attachments.front();
   if (!state.is_for_trainer() || packed.empty()) return;
   faults_.CorruptRows(packed);

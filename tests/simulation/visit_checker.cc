@@ -12,8 +12,8 @@ bool IsParticipant(const Placement& placement, uint32_t node) {
   return std::ranges::count(ListParticipants(placement), node) > 0;
 }
 
-uint64_t CountSubEpochs(uint64_t block_count, uint32_t grid_size) {
-  return block_count == 0 ? 0 : (block_count + grid_size - 1) / grid_size;
+uint64_t CountSubEpochs(uint64_t block_count, uint32_t sub_epoch_size) {
+  return block_count == 0 ? 0 : (block_count + sub_epoch_size - 1) / sub_epoch_size;
 }
 
 }  // namespace
@@ -40,27 +40,28 @@ void VisitChecker::ObserveEvent(const std::string& name, const VisitEvent& event
   Epoch& epoch = epochs_[{run, event.pass}];
   epoch.job_id = event.job_id;
   epoch.grid_size = grid.size;
+  epoch.part_count = event.part.count;
+  const uint32_t id = event.part.GetId();
   if (!event.is_visit) {
-    epoch.stored_states.insert({node, event.column, event.position});
-    return RecordCopy(epoch, placement, node, event.column, event.position);
+    epoch.stored_states.insert({node, id, event.position});
+    return RecordCopy(epoch, placement, node, id, event.position);
   }
   Generation& generation = epoch.generations[event.generation];
   record_.Require(generation.has_cut, "P3: {} trains in generation {} before its cut", name,
                   event.generation);
-  const uint32_t frontier = std::exchange(generation.frontiers[event.column], event.end_position);
+  const uint32_t frontier = std::exchange(generation.frontiers[id], event.end_position);
   record_.Require(event.position == frontier,
-                  "P3: {} trains column {} from sub-epoch {}, but its next one is {}", name,
-                  event.column, event.position, frontier);
-  record_.Require(
-      event.position == 0 || epoch.stored_states.contains({node, event.column, event.position}),
-      "P3: {} trains column {} without its state", name, event.column);
+                  "P3: {} trains part {} from sub-epoch {}, but its next one is {}", name, id,
+                  event.position, frontier);
+  record_.Require(event.position == 0 || epoch.stored_states.contains({node, id, event.position}),
+                  "P3: {} trains part {} without its state", name, id);
   for (uint32_t position = event.position; position < event.audit_end_position; ++position) {
-    const uint32_t segment = grid.GetSegment((event.column + position) % grid.size);
+    const uint32_t segment = grid.GetSegment((event.part.column + position) % grid.size);
     record_.Require(IsInSync(placement, segment, node), "P3: {} trains segment {} without its rows",
                     name, segment);
   }
   Visit& visit = epoch.visits.emplace_back(
-      Visit{node, event.generation, event.column, event.position, event.end_position});
+      Visit{node, event.generation, id, event.position, event.end_position});
   if (event.audit_end_position > event.end_position) record_.CountPath("audited visit");
   CheckWindow(run, epoch, placement, node);
   for (auto later = epoch.generations.upper_bound(event.generation);
@@ -73,15 +74,15 @@ void VisitChecker::ObserveEvent(const std::string& name, const VisitEvent& event
 
 // Copies count together only if their workers have them in one generation.
 void VisitChecker::RecordCopy(Epoch& epoch, const Placement& placement, uint32_t node,
-                              uint32_t column, uint32_t position) {
-  auto& holders = epoch.generations[placement.generation()].positions[column];
+                              uint32_t part, uint32_t position) {
+  auto& holders = epoch.generations[placement.generation()].positions[part];
   holders[node] = std::max(holders[node], position);
   const size_t copy_count = std::min(GetReplicaCount(epoch), ListParticipants(placement).size());
   if (holders.size() < copy_count) return;
   const auto values = std::views::values(holders);
   std::vector<uint32_t> positions(values.begin(), values.end());
   std::ranges::sort(positions, std::greater());
-  uint32_t& finished_position = epoch.finished_positions[column];
+  uint32_t& finished_position = epoch.finished_positions[part];
   finished_position = std::max(finished_position, positions[copy_count - 1]);
 }
 
@@ -98,26 +99,26 @@ void VisitChecker::CheckWindow(const RunOrder& run, Epoch& epoch, const Placemen
   uint32_t block_count = 0;
   for (const Visit& visit : epoch.visits) {
     if (visit.node == node && !visit.is_lost && visit.generation >= first_generation &&
-        visit.end_position > epoch.finished_positions[visit.column]) {
+        visit.end_position > epoch.finished_positions[visit.part]) {
       block_count += visit.end_position - visit.position;
     }
   }
-  record_.Require(block_count <= std::max<size_t>(1, epoch.grid_size / (replica_count - 1)),
-                  "P4: {} has {} unfinished blocks, with a grid size of {}",
-                  GetNode(placement, node).name(), block_count, epoch.grid_size);
+  record_.Require(
+      block_count <= std::max<size_t>(1, epoch.grid_size / (replica_count - 1)) * epoch.part_count,
+      "P4: {} has {} unfinished blocks, where a sub-epoch has {}", GetNode(placement, node).name(),
+      block_count, epoch.GetSubEpochSize());
 }
 
 void VisitChecker::ObserveInventory(const std::string& name, const RunOrder& run,
                                     const proto::visit::ColumnInventory& inventory) {
   const Placement& placement = *history_.FindPlacement(run, inventory.generation());
   const uint32_t node = GetNodeIndex(placement, name);
-  for (const proto::visit::ColumnHolders& entry : inventory.columns()) {
+  for (const proto::visit::PartHolders& entry : inventory.parts()) {
     Epoch& epoch = epochs_[{run, inventory.pass()}];
     for (const uint32_t position : entry.positions()) {
-      record_.Require(epoch.stored_states.contains({node, entry.column(), position}),
-                      "P4: {} reports a state of column {} that it never had", name,
-                      entry.column());
-      RecordCopy(epoch, placement, node, entry.column(), position);
+      record_.Require(epoch.stored_states.contains({node, entry.part(), position}),
+                      "P4: {} reports a state of part {} that it never had", name, entry.part());
+      RecordCopy(epoch, placement, node, entry.part(), position);
     }
   }
 }
@@ -132,9 +133,9 @@ void VisitChecker::ObserveCut(const RunOrder& run, const proto::visit::ColumnInv
   Epoch& epoch = epochs_[{run, cut.pass()}];
   std::map<uint32_t, uint32_t> positions;
   uint64_t known_lost_block_count = 0;
-  for (const proto::visit::ColumnHolders& entry : cut.columns()) {
+  for (const proto::visit::PartHolders& entry : cut.parts()) {
     const uint32_t position = entry.positions().empty() ? 0 : std::ranges::max(entry.positions());
-    if (position > 0) positions[entry.column()] = position;
+    if (position > 0) positions[entry.part()] = position;
     known_lost_block_count += std::max(entry.started_position(), position) - position;
   }
   Generation& generation = epoch.generations[cut.generation()];
@@ -154,13 +155,13 @@ void VisitChecker::ObserveCut(const RunOrder& run, const proto::visit::ColumnInv
       epoch.generations.upper_bound(cut.generation()) == epoch.generations.end();
   const size_t failure_count = failures_.CountWorkerFailures() + failures_.CountExcludedPeers();
   generation.is_tolerated = is_current && !had_excess_failures;
-  for (auto& [column, finished_position] : epoch.finished_positions) {
-    const uint32_t position = positions[column];
+  for (auto& [part, finished_position] : epoch.finished_positions) {
+    const uint32_t position = positions[part];
     if (!is_current || position >= finished_position) continue;
     record_.CountPath("finished visit lost beyond the tolerated failures");
     record_.Require(!generation.is_tolerated,
-                    "P4: {} failures lose the finished sub-epochs {} to {} of column {}",
-                    failure_count, position, finished_position - 1, column);
+                    "P4: {} failures lose the finished sub-epochs {} to {} of part {}",
+                    failure_count, position, finished_position - 1, part);
     finished_position = position;
   }
   for (Visit& visit : epoch.visits) {
@@ -171,16 +172,17 @@ void VisitChecker::ObserveCut(const RunOrder& run, const proto::visit::ColumnInv
 
 void VisitChecker::CountLoss(Epoch& epoch, Visit& visit, uint64_t cut_generation) {
   Generation& generation = epoch.generations.at(cut_generation);
-  const auto entry = generation.cut.find(visit.column);
+  const auto entry = generation.cut.find(visit.part);
   const uint32_t position =
       std::max(visit.position, entry == generation.cut.end() ? 0 : entry->second);
   if (visit.end_position <= position) return;
   record_.CountPath("lost visit");
   visit.is_lost = true;
   generation.lost_block_count += visit.end_position - position;
-  record_.Require(!generation.is_tolerated || generation.lost_block_count <= epoch.grid_size,
-                  "P4: generation {} repeats {} blocks, with a grid size of {}", cut_generation,
-                  generation.lost_block_count, epoch.grid_size);
+  record_.Require(
+      !generation.is_tolerated || generation.lost_block_count <= epoch.GetSubEpochSize(),
+      "P4: generation {} repeats {} blocks, where a sub-epoch has {}", cut_generation,
+      generation.lost_block_count, epoch.GetSubEpochSize());
 }
 
 bool VisitChecker::HasEpoch(const RunOrder& run, uint32_t pass) const {
@@ -193,20 +195,22 @@ void VisitChecker::CheckLedger(const RunOrder& run, uint32_t pass,
   const Epoch& epoch = epochs_.at({run, pass});
   std::set<std::tuple<uint32_t, uint32_t, uint32_t, uint32_t, uint64_t>> visits;
   for (const Visit& visit : epoch.visits) {
-    visits.insert({visit.column, visit.position, visit.end_position, visit.node, visit.generation});
+    visits.insert({visit.part, visit.position, visit.end_position, visit.node, visit.generation});
   }
   for (const proto::job::StripeEntry& entry : record.stripes()) {
     const ColumnLedger ledger = ListVisits(record, entry);
-    uint32_t position = 0;
+    uint32_t block_count = 0;
     for (const LedgerVisit& visit : ledger) {
-      record_.Require(visits.contains({entry.stripe(), position, visit.end_position, visit.node,
-                                       visit.generation}),
-                      "P3: the ledger names a visit of column {} that never ran", entry.stripe());
-      position = visit.end_position;
+      const uint32_t part = entry.stripe() * epoch.part_count + block_count / epoch.grid_size;
+      const uint32_t position = block_count % epoch.grid_size;
+      record_.Require(
+          visits.contains({part, position, visit.end_position, visit.node, visit.generation}),
+          "P3: the ledger names a visit of part {} that never ran", part);
+      block_count += visit.end_position - position;
     }
-    record_.Require(position == epoch.grid_size, "P3: the ledger has {} blocks of column {}",
-                    position, entry.stripe());
-    if (position > 0 && ledger.front().generation != ledger.back().generation)
+    record_.Require(block_count == epoch.GetSubEpochSize(),
+                    "P3: the ledger has {} blocks of column {}", block_count, entry.stripe());
+    if (block_count > 0 && ledger.front().generation != ledger.back().generation)
       record_.CountPath("column trained in several generations");
   }
   record_.CountPath("item epoch with visits");
@@ -221,7 +225,7 @@ uint64_t VisitChecker::CountLostSubEpochs(const std::string& job_id) const {
     for (const auto& [number, generation] : epoch.generations) {
       block_count += generation.lost_block_count;
     }
-    count = std::max(count, CountSubEpochs(block_count, epoch.grid_size));
+    count = std::max(count, CountSubEpochs(block_count, epoch.GetSubEpochSize()));
   }
   return count;
 }
@@ -231,7 +235,8 @@ uint64_t VisitChecker::CountKnownLostSubEpochs(const RunOrder& run, uint64_t gen
   for (const auto& [key, epoch] : epochs_) {
     const auto entry = epoch.generations.find(generation);
     if (key.first != run || entry == epoch.generations.end()) continue;
-    count = std::max(count, CountSubEpochs(entry->second.known_lost_block_count, epoch.grid_size));
+    count = std::max(count,
+                     CountSubEpochs(entry->second.known_lost_block_count, epoch.GetSubEpochSize()));
   }
   return count;
 }

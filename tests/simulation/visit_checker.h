@@ -38,34 +38,37 @@ class VisitChecker {
   struct Visit {
     uint32_t node = 0;
     uint64_t generation = 0;
-    uint32_t column = 0;
+    uint32_t part = 0;
     uint32_t position = 0;
     uint32_t end_position = 0;
     bool is_lost = false;  // A cut lacks it.
   };
 
   struct Generation {
-    std::map<uint32_t, std::map<uint32_t, uint32_t>> positions;  // By column and node.
+    std::map<uint32_t, std::map<uint32_t, uint32_t>> positions;  // By part and node.
     bool has_cut = false;
-    std::map<uint32_t, uint32_t> cut;        // By column.
-    std::map<uint32_t, uint32_t> frontiers;  // By column: where its next visit must start.
+    std::map<uint32_t, uint32_t> cut;        // By part.
+    std::map<uint32_t, uint32_t> frontiers;  // By part: where its next visit must start.
     uint64_t lost_block_count = 0;
     uint64_t known_lost_block_count = 0;
     bool is_tolerated = false;  // The failures before its cut are those that P4 covers.
   };
 
   struct Epoch {
+    uint32_t GetSubEpochSize() const { return grid_size * part_count; }
+
     std::string job_id;
     uint32_t grid_size = 0;
+    uint32_t part_count = 1;  // A block counts once for each part of its column.
     std::vector<Visit> visits;
     std::map<uint64_t, Generation> generations;
-    std::map<uint32_t, uint32_t> finished_positions;                   // By column.
-    std::set<std::tuple<uint32_t, uint32_t, uint32_t>> stored_states;  // Node, column and position.
+    std::map<uint32_t, uint32_t> finished_positions;                   // By part.
+    std::set<std::tuple<uint32_t, uint32_t, uint32_t>> stored_states;  // Node, part and position.
   };
 
   uint32_t GetNodeIndex(const Placement& placement, const std::string& name) const;
   size_t GetReplicaCount(const Epoch& epoch) const;
-  void RecordCopy(Epoch& epoch, const Placement& placement, uint32_t node, uint32_t column,
+  void RecordCopy(Epoch& epoch, const Placement& placement, uint32_t node, uint32_t part,
                   uint32_t position);
   void CheckWindow(const RunOrder& run, Epoch& epoch, const Placement& placement, uint32_t node);
   // Charges `visit` to the first cut after its generation, if that lacks it.

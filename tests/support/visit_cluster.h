@@ -17,24 +17,28 @@ namespace dsgd {
 struct VisitClusterShape {
   uint32_t worker_count = 40;
   uint32_t grid_size = 2048;
+  uint32_t part_count = 1;
   uint32_t replica_count = 3;
   uint32_t domain_count = 0;  // Workers take the domains in turn. With 0, each has its own.
   size_t thread_count = 8;
+  size_t visit_thread_count = SIZE_MAX;  // The most that one visit can use.
   double audit_fraction = 0;
   double block_seconds = 1e-5;   // On all threads of a worker.
-  double column_seconds = 0.02;  // On a link, which carries one column at a time each way.
+  double column_seconds = 0.02;  // On a link, which carries one part at a time each way.
   double delay_seconds = 1e-4;   // One way.
   // Returns by how much a worker's visits are slower at a time.
   std::function<double(uint32_t worker, double seconds)> get_slowdown = [](uint32_t, double) {
     return 1.0;
   };
+  // Returns a part's ratings over those of the mean part.
+  std::function<double(const ColumnPart&)> get_part_weight = [](const ColumnPart&) { return 1.0; };
 };
 
 class VisitCluster {
  public:
   struct Worker {
     std::unique_ptr<VisitProtocol> protocol;
-    double cpu_idle_at = 0;
+    std::vector<double> cpu_idle_at;  // By group of threads.
     double sender_idle_at = 0;
     double receiver_idle_at = 0;
     uint64_t block_count = 0;
@@ -55,12 +59,13 @@ class VisitCluster {
       }
       workers.emplace_back().protocol = std::make_unique<VisitProtocol>(
           VisitParameters{.grid = {shape_.grid_size, shape_.worker_count},
+                          .part_count = shape_.part_count,
                           .local_node = index,
                           .copy_count = shape_.replica_count,
                           .thread_count = shape_.thread_count,
                           .audit_fraction = shape_.audit_fraction},
-          [this, index](uint32_t column, const ColumnState& state) {
-            if (on_stored) on_stored(index, column, state);
+          [this, index](uint32_t part, const PartState& state) {
+            if (on_stored) on_stored(index, part, state);
           });
     }
   }
@@ -85,8 +90,8 @@ class VisitCluster {
 
   uint32_t CountStates(uint32_t worker) const {
     uint32_t count = 0;
-    for (uint32_t column = 0; column < shape_.grid_size; ++column) {
-      const uint32_t position = workers[worker].protocol->GetState(column).position;
+    for (uint32_t part = 0; part < shape_.grid_size * shape_.part_count; ++part) {
+      const uint32_t position = workers[worker].protocol->GetState(part).position;
       count += position > 0 && position < shape_.grid_size ? 1 : 0;
     }
     return count;
@@ -95,7 +100,7 @@ class VisitCluster {
   Placement placement;
   std::vector<Worker> workers;
   std::set<uint32_t> stalled_nodes;  // As the workers are told. They still answer.
-  std::function<void(uint32_t worker, uint32_t column, const ColumnState&)> on_stored;
+  std::function<void(uint32_t worker, uint32_t part, const PartState&)> on_stored;
   std::function<void(uint32_t worker, const Visit&)> on_visit;
   // The states that crossed a link.
   uint64_t trainer_copy_count = 0;
@@ -128,32 +133,35 @@ class VisitCluster {
     if (on_visit) on_visit(index, visit);
     Worker& worker = workers[index];
     worker.block_count += visit.end_position - visit.input.position;
-    worker.cpu_idle_at = std::max(worker.cpu_idle_at, seconds_);
-    worker.cpu_idle_at += (visit.audit_end_position - visit.input.position) * shape_.block_seconds *
-                          shape_.get_slowdown(index, worker.cpu_idle_at) *
-                          (0.8 + 0.4 * static_cast<double>(random_()) / std::mt19937::max());
+    worker.cpu_idle_at.resize(std::max<size_t>(1, shape_.thread_count / shape_.visit_thread_count));
+    double& idle_at = *std::ranges::min_element(worker.cpu_idle_at);
+    idle_at = std::max(idle_at, seconds_);
+    idle_at += (visit.audit_end_position - visit.input.position) * shape_.block_seconds *
+               static_cast<double>(worker.cpu_idle_at.size()) / shape_.part_count *
+               shape_.get_part_weight(visit.part) * shape_.get_slowdown(index, idle_at) *
+               (0.8 + 0.4 * static_cast<double>(random_()) / std::mt19937::max());
     VisitOutput output{visit.input};
     output.state.position = visit.end_position;
     if (visit.end_position > 0) output.state.packed = packed_;
     if (visit.audit_end_position > visit.end_position) output.audit = {visit.audit_end_position};
-    events_.emplace(worker.cpu_idle_at, [this, index, column = visit.column, output] {
-      AdvanceTime(index).FinishVisit(column, output);
+    events_.emplace(idle_at, [this, index, part = visit.part.GetId(), output] {
+      AdvanceTime(index).FinishVisit(part, output);
       Poll(index);
     });
   }
 
   void Send(uint32_t sender, uint32_t receiver, VisitBatch batch) {
     if (!batch.attachments.empty() && !batch.attachments[0].empty()) {
-      const proto::visit::ColumnState& state = batch.message.states(0);
+      const proto::visit::PartState& state = batch.message.states(0);
       ++(state.is_for_trainer()                 ? trainer_copy_count
          : state.position() == shape_.grid_size ? final_copy_count
                                                 : witness_copy_count);
       const double start = std::max(workers[sender].sender_idle_at, seconds_);
-      workers[sender].sender_idle_at = start + shape_.column_seconds;
+      workers[sender].sender_idle_at = start + shape_.column_seconds / shape_.part_count;
       // The receiver's link takes the packet in the order in which the transfers start.
       events_.emplace(start, [this, sender, receiver, batch = std::move(batch)] {
         double& idle_at = workers[receiver].receiver_idle_at;
-        idle_at = std::max(idle_at, seconds_) + shape_.column_seconds;
+        idle_at = std::max(idle_at, seconds_) + shape_.column_seconds / shape_.part_count;
         Deliver(sender, receiver, batch, idle_at);
       });
       return;

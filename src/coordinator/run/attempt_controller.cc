@@ -11,6 +11,7 @@
 #include "coordinator/run/slot_planner.h"
 #include "coordinator/run/visit_handover.h"
 #include "coordinator/run/worker_selection.h"
+#include "engine/visit_policy.h"
 
 namespace dsgd {
 namespace {
@@ -230,8 +231,9 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   }
   handover_workers_ = PlanSegmentHandover(state.placement(), workers_, blobs_, plan);
   std::optional<AttemptWait> cut_off_wait;
-  if (spec_.audit_fraction && spec_.options.objective == Objective::kPlays &&
-      !IsBeforeTraining(state)) {
+  if (ChooseAuditFraction(spec_.audit_fraction, state.placement().segments_size(),
+                          spec_.replica_count) &&
+      spec_.options.objective == Objective::kPlays && !IsBeforeTraining(state)) {
     handover_workers_.merge(PlanVisitHandover(state.placement(), workers_, plan));
     // Any three workers may be all holders of a column, so one failure may drop only one.
     cut_off_wait = outages_.AwaitCutOffWorkers(state.placement(), plan.next, now.time);

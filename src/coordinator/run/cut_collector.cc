@@ -7,7 +7,7 @@ namespace dsgd {
 void CutCollector::StartPass(const Placement& placement, uint32_t pass) {
   pass_and_generation_ = {pass, placement.generation()};
   awaited_nodes_.clear();
-  columns_.clear();
+  parts_.clear();
   EncodeCut();
 }
 
@@ -23,15 +23,15 @@ bool CutCollector::AddInventory(const Placement& placement, const std::string& n
     for (const uint32_t node : ListParticipants(placement)) {
       awaited_nodes_.insert(GetNode(placement, node).name());
     }
-    columns_.clear();
+    parts_.clear();
     cut_ = {};
   }
   if (awaited_nodes_.erase(node_name) == 0) return false;
-  for (const proto::visit::ColumnHolders& entry : inventory.columns()) {
-    proto::visit::ColumnHolders& column = columns_[entry.column()];
-    const uint32_t started_position = std::max(column.started_position(), entry.started_position());
-    column.MergeFrom(entry);
-    column.set_started_position(started_position);
+  for (const proto::visit::PartHolders& entry : inventory.parts()) {
+    proto::visit::PartHolders& part = parts_[entry.part()];
+    const uint32_t started_position = std::max(part.started_position(), entry.started_position());
+    part.MergeFrom(entry);
+    part.set_started_position(started_position);
   }
   if (!awaited_nodes_.empty()) return false;
   EncodeCut();
@@ -42,7 +42,7 @@ void CutCollector::EncodeCut() {
   proto::visit::ColumnInventory cut;
   cut.set_pass(pass_and_generation_.first);
   cut.set_generation(pass_and_generation_.second);
-  for (auto& [index, column] : std::exchange(columns_, {})) *cut.add_columns() = std::move(column);
+  for (auto& [index, part] : std::exchange(parts_, {})) *cut.add_parts() = std::move(part);
   cut_ = Buffer::CopyFrom(cut.SerializeAsString());
 }
 

@@ -31,7 +31,7 @@ class CutCollector {
 
   std::pair<uint32_t, uint64_t> pass_and_generation_;
   std::set<std::string> awaited_nodes_;
-  std::map<uint32_t, proto::visit::ColumnHolders> columns_;
+  std::map<uint32_t, proto::visit::PartHolders> parts_;
   Buffer cut_;
 };
 

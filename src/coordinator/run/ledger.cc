@@ -36,13 +36,18 @@ Json DescribeVisits(const proto::run::EpochRecord& record, const proto::job::Str
   Json workers = Json::array();
   Json generations = Json::array();
   Json sub_epoch_counts = Json::array();
+  Json parts = Json::array();
+  uint32_t part = 0;
   for (uint32_t position = 0; const LedgerVisit& visit : ListVisits(record, entry)) {
+    parts.push_back(part);
     workers.push_back(record.node_names().at(visit.node));
     generations.push_back(visit.generation);
     sub_epoch_counts.push_back(visit.end_position - position);
-    position = visit.end_position;
+    position = visit.end_position % record.stripes_size();
+    part += position == 0 ? 1 : 0;
   }
-  return {{"workers", std::move(workers)},
+  return {{"parts", std::move(parts)},
+          {"workers", std::move(workers)},
           {"generations", std::move(generations)},
           {"sub_epoch_counts", std::move(sub_epoch_counts)}};
 }

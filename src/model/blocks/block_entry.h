@@ -25,6 +25,12 @@ struct BlockEntry {
   };
 };
 
+// The item indices from `first` to below `end`.
+struct ItemInterval {
+  uint32_t first = 0;
+  uint32_t end = UINT32_MAX;
+};
+
 // Appends ratings to one block, in (item, user) order.
 class BlockWriter {
  public:

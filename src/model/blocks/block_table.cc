@@ -50,6 +50,8 @@ constexpr hn::RebindToFloat<FieldTag> kFloats;
 constexpr uint32_t kWordLaneCount = hn::MaxLanes(kWords);
 // Ratings are decoded in chunks whose intermediate arrays stay in the L1 cache.
 constexpr uint32_t kEntryChunkSize = 256;
+// A part of a block starts and ends at a multiple of it. The sum of that many users fits 32 bits.
+constexpr uint32_t kSkippedChunkSize = 128;
 
 // Returns the `field_bits` <= 32 bit fields from `index` on, which is a multiple of kWordLaneCount.
 // They are within one vector's bytes.
@@ -87,9 +89,14 @@ class BlockDecoder {
       : block_(block), next_header_(block.group_headers), groups_(block.groups), output_(output) {}
 
   // Returns the end of the entries.
-  BlockEntry* Decode() {
-    for (uint32_t remaining_count = block_.header.rating_count; remaining_count > 0;) {
-      const uint32_t count = std::min(kEntryChunkSize, remaining_count);
+  BlockEntry* Decode(ItemInterval items) {
+    uint32_t remaining_count = block_.header.rating_count;
+    while (items.first > 0 && remaining_count > kSkippedChunkSize && TrySkipChunk(items.first))
+      remaining_count -= kSkippedChunkSize;
+    if (last_item_ > 0) *output_++ = {.user_and_delta = BlockEntry::kJumpUser, .item = last_item_};
+    const uint32_t chunk_size = items.end == UINT32_MAX ? kEntryChunkSize : kSkippedChunkSize;
+    while (remaining_count > 0 && last_item_ < items.end) {
+      const uint32_t count = std::min(chunk_size, remaining_count);
       ReadGroups(count);
       DecodeValues(count);
       if (!TryWriteWithoutJumps(count)) WriteWithJumps(count);
@@ -99,15 +106,17 @@ class BlockDecoder {
   }
 
  private:
-  // Fills users_, item_deltas_ and codes_.
-  void ReadGroups(uint32_t count) {
+  // For each vector of the next `count` ratings, calls visit(index, user bits of the gaps, their
+  // item bits, value codes). Returns the groups after them.
+  template <typename Visitor>
+  HWY_INLINE std::span<const std::byte> VisitGaps(uint32_t count, const Visitor& visit) const {
     const int user_bits = block_.header.user_bits;
     const Words user_mask = hn::Set(kWords, (1U << user_bits) - 1);
-    Words gap_sum = hn::Set(kWords, last_user_);
     std::span<const std::byte> groups = groups_;
+    const PackedGroupHeader* next_header = next_header_;
     for (uint32_t first = 0; first < count; first += kRatingsPerGroup) {
       const uint32_t size = std::min(kRatingsPerGroup, count - first);
-      const PackedGroupHeader header = *next_header_++;
+      const PackedGroupHeader header = *next_header++;
       const uint32_t low_bits = std::min<uint32_t>(header.gap_bits, 32);
       const uint32_t high_bits = header.gap_bits - low_bits;
       const size_t high_offset = CountFieldBytes(size, low_bits);
@@ -118,25 +127,54 @@ class BlockDecoder {
                    kTableSubject, "group header");
       for (uint32_t index = 0; index < size; index += kWordLaneCount) {
         const Words gaps = LoadFields(groups.data(), low_bits, index);
-        const Words low = hn::And(gaps, user_mask);
         Words high = hn::ShiftRightSame(gaps, user_bits);
         if (high_bits > 0) [[unlikely]] {
           const Words rest = LoadFields(groups.data() + high_offset, high_bits, index);
           high = hn::Or(high, hn::ShiftLeftSame(rest, 32 - user_bits));
         }
-        const Words sums = ComputePrefixSums(low);
-        const Words users = hn::And(hn::Add(gap_sum, sums), user_mask);
-        gap_sum = hn::Add(gap_sum, hn::BroadcastLane<kWordLaneCount - 1>(sums));
-        hn::Store(users, kWords, &users_[first + index]);
-        // A user index that wraps around carries into the item index.
-        hn::Store(hn::Sub(high, hn::VecFromMask(kWords, hn::Lt(users, low))), kWords,
-                  &item_deltas_[first + index]);
-        hn::Store(LoadFields(groups.data() + code_offset, header.code_bits, index), kWords,
-                  &codes_[first + index]);
+        visit(first + index, hn::And(gaps, user_mask), high,
+              LoadFields(groups.data() + code_offset, header.code_bits, index));
       }
       groups = groups.subspan(byte_count);
     }
+    return groups;
+  }
+
+  // Skips the next kSkippedChunkSize ratings if their items are below `first_item`.
+  bool TrySkipChunk(uint32_t first_item) {
+    Words low_sum = hn::Zero(kWords);
+    Words high_sum = hn::Zero(kWords);
+    const auto groups =
+        VisitGaps(kSkippedChunkSize, [&](uint32_t, Words low, Words high, Words) HWY_ATTR {
+          low_sum = hn::Add(low_sum, low);
+          high_sum = hn::Add(high_sum, high);
+        });
+    const uint32_t user_bits = block_.header.user_bits;
+    const uint32_t user = last_user_ + hn::ReduceSum(kWords, low_sum);
+    const uint32_t item = last_item_ + hn::ReduceSum(kWords, high_sum) + (user >> user_bits);
+    if (item >= first_item) return false;
     groups_ = groups;
+    next_header_ += CountGroups(kSkippedChunkSize);
+    last_user_ = user & ((1U << user_bits) - 1);
+    last_item_ = item;
+    return true;
+  }
+
+  // Fills users_, item_deltas_ and codes_.
+  void ReadGroups(uint32_t count) {
+    const Words user_mask = hn::Set(kWords, (1U << block_.header.user_bits) - 1);
+    Words gap_sum = hn::Set(kWords, last_user_);
+    groups_ = VisitGaps(count, [&](uint32_t index, Words low, Words high, Words codes) HWY_ATTR {
+      const Words sums = ComputePrefixSums(low);
+      const Words users = hn::And(hn::Add(gap_sum, sums), user_mask);
+      gap_sum = hn::Add(gap_sum, hn::BroadcastLane<kWordLaneCount - 1>(sums));
+      hn::Store(users, kWords, &users_[index]);
+      // A user index that wraps around carries into the item index.
+      hn::Store(hn::Sub(high, hn::VecFromMask(kWords, hn::Lt(users, low))), kWords,
+                &item_deltas_[index]);
+      hn::Store(codes, kWords, &codes_[index]);
+    });
+    next_header_ += CountGroups(count);
     last_user_ = users_[count - 1];
   }
 
@@ -205,8 +243,8 @@ class BlockDecoder {
   uint32_t last_item_ = 0;
 };
 
-BlockEntry* DecodeBlockOnTarget(const PackedBlock& block, BlockEntry* output) {
-  return BlockDecoder(block, output).Decode();
+BlockEntry* DecodeBlockOnTarget(const PackedBlock& block, ItemInterval items, BlockEntry* output) {
+  return BlockDecoder(block, output).Decode(items);
 }
 
 }  // namespace
@@ -279,7 +317,7 @@ uint32_t BlockTable::GetRatingCount(uint32_t column) const {
   return bytes.empty() ? 0 : ReadHeader<PackedBlockHeader>(bytes).rating_count;
 }
 
-DecodedBlock BlockTable::DecodeBlock(uint32_t column) const {
+DecodedBlock BlockTable::DecodeBlock(uint32_t column, ItemInterval items) const {
   const auto bytes = GetBlockBytes(*this, column);
   if (bytes.empty()) return {};
   const PackedBlock block = ParseBlock(bytes, value_coding);
@@ -290,7 +328,7 @@ DecodedBlock BlockTable::DecodeBlock(uint32_t column) const {
                        ? std::exchange(spare_storage, {})
                        : Buffer::Allocate(std::bit_ceil(required_bytes));
   BlockEntry* const output = storage.AsMutableSpan<BlockEntry>().data();
-  const BlockEntry* const end = HWY_DYNAMIC_DISPATCH(DecodeBlockOnTarget)(block, output);
+  const BlockEntry* const end = HWY_DYNAMIC_DISPATCH(DecodeBlockOnTarget)(block, items, output);
   return {std::move(storage), static_cast<size_t>(end - output)};
 }
 

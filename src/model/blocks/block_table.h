@@ -39,8 +39,9 @@ struct BlockTable {
 
   uint32_t GetRatingCount(uint32_t column) const;
 
-  // Throws kCorruption if the block is malformed. It does not check the range of the indices.
-  DecodedBlock DecodeBlock(uint32_t column) const;
+  // Returns the ratings of `items`, and possibly some before and after them. Throws kCorruption if
+  // the block is malformed. It does not check the range of the indices.
+  DecodedBlock DecodeBlock(uint32_t column, ItemInterval items = {}) const;
 
   // Calls visit(item, user, value) for each rating, by column.
   template <typename Visitor>

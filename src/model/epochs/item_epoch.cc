@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/buffer_concatenation.h"
 #include "base/error.h"
 #include "base/thread_pool.h"
 #include "base/validation.h"
@@ -45,7 +46,7 @@ class ColumnTrainer {
   void TrainStripe(const VisitedStripe& stripe) {
     BlockRuns& block = ReserveBlocks(1).front();
     ReadBlock(stripe, block);
-    rating_count_ += block.GetRatings().size();
+    rating_count_ += block.GetRatingCount();
     error_ = AddFixedPoint(
         error_, SolveItemRuns(plan_, block, block.GetRuns(), stripe.user_rows, item_rows_));
   }
@@ -61,7 +62,7 @@ class ColumnTrainer {
     const std::span<BlockRuns> blocks = ReserveBlocks(count);
     RunParallelFor(executor, count,
                    [&](size_t index) { ReadBlock(stripes[index], blocks[index]); });
-    const auto count_ratings = [](const BlockRuns& block) { return block.GetRatings().size(); };
+    const auto count_ratings = [](const BlockRuns& block) { return block.GetRatingCount(); };
     for (const BlockRuns& block : blocks) rating_count_ += count_ratings(block);
     const std::vector<ItemRange> ranges = PlanItemRanges(
         *std::ranges::max_element(blocks, {}, count_ratings), executor.GetThreadCount());
@@ -87,9 +88,11 @@ class ColumnTrainer {
 
   void ReadBlock(const VisitedStripe& stripe, BlockRuns& block) const {
     if (is_refit_) {
-      block.ReadBlock(MergeRefitBlock(*stripe.data, column_), stripe.item_indices);
+      block.ReadBlock(MergeRefitBlock(*stripe.data, column_, stripe.items), stripe.items,
+                      stripe.item_indices);
     } else {
-      block.ReadBlock(stripe.data->training.DecodeBlock(column_), stripe.item_indices);
+      block.ReadBlock(stripe.data->training.DecodeBlock(column_, stripe.items), stripe.items,
+                      stripe.item_indices);
     }
     RequireValid(block.GetRuns().empty() || block.GetRuns().back().item < item_count_,
                  "a packed column", "number of rows");
@@ -152,9 +155,17 @@ void ItemEpoch::BeginStripe(std::span<const float> rotation, StripeRows& rows) c
 
 void ItemEpoch::FinishStripe(StripeRows& rows) const { FinishItemRows(plan_, rows.items); }
 
-Buffer ItemEpoch::PackColumn(const Buffer& item_rows) const {
+Buffer ItemEpoch::PackColumn(const Buffer& item_rows, uint32_t part_count) const {
   ThreadPool executor(/*thread_count=*/0);
-  return AcquireWorkspace()->codec.Encode({.rows = item_rows}, executor);
+  const auto workspace = AcquireWorkspace();
+  const size_t row_bytes = plan_.layout.row_bytes;
+  std::vector<Buffer> parts;
+  for (uint32_t index = 0; index < part_count; ++index) {
+    const auto [first, end] = GetPartItems(item_rows.size() / row_bytes, index, part_count);
+    parts.push_back(workspace->codec.Encode(
+        {.rows = item_rows.Slice(first * row_bytes, (end - first) * row_bytes)}, executor));
+  }
+  return ConcatenateBuffers(parts);
 }
 
 VisitResult ItemEpoch::RunVisit(uint32_t column, const Buffer& packed,
@@ -180,21 +191,26 @@ void ItemEpoch::UnpackColumn(const Buffer& packed, Buffer& item_rows,
                              std::string& statistics) const {
   ThreadPool executor(/*thread_count=*/0);
   const auto workspace = AcquireWorkspace();
-  const ColumnCodec::Column state = workspace->codec.Decode(packed, executor);
-  if (state.rows.size() != item_rows.size()) {
-    throw Error(ErrorCode::kCorruption, "a column has {} bytes of rows, expected {}",
-                state.rows.size(), item_rows.size());
-  }
   item_rows.MakeUnique();
   const RowLayout& layout = plan_.layout;
-  for (size_t offset = 0; offset < item_rows.size(); offset += layout.row_bytes) {
-    std::byte* const row = item_rows.mutable_data() + offset;
-    // Only the class of the rating count has travelled.
-    const float inverse_sqrt_count = layout.GetState(row).GetInverseSqrtCount();
-    std::copy_n(state.rows.data() + offset, layout.row_bytes, row);
-    layout.GetState(row).SetInverseSqrtCount(inverse_sqrt_count);
+  size_t end = 0;
+  for (const Buffer& part : SplitPackedColumn(packed)) {
+    const ColumnCodec::Column state = workspace->codec.Decode(part, executor);
+    const size_t start = std::exchange(end, end + state.rows.size());
+    if (end > item_rows.size()) break;
+    for (size_t offset = 0; offset < state.rows.size(); offset += layout.row_bytes) {
+      std::byte* const row = item_rows.mutable_data() + start + offset;
+      // Only the class of the rating count has travelled.
+      const float inverse_sqrt_count = layout.GetState(row).GetInverseSqrtCount();
+      std::copy_n(state.rows.data() + offset, layout.row_bytes, row);
+      layout.GetState(row).SetInverseSqrtCount(inverse_sqrt_count);
+    }
+    AddColumnError(state.error, statistics);
   }
-  AddColumnError(state.error, statistics);
+  if (end != item_rows.size()) {
+    throw Error(ErrorCode::kCorruption, "a column has {} bytes of rows, expected {}", end,
+                item_rows.size());
+  }
 }
 
 uint64_t ItemEpoch::RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,

@@ -24,7 +24,8 @@ namespace dsgd {
 struct VisitedStripe {
   const StripeData* data = nullptr;
   const std::byte* user_rows = nullptr;  // As Pass::BeginStripe left them.
-  // For each item index of the block, its index in the whole column. Empty if the two are equal.
+  ItemInterval items;                    // The block's items that are in the visiting part.
+  // For each of those, its index in the part. Empty if they are all items of the part.
   std::span<const uint32_t> item_indices;
 };
 
@@ -49,15 +50,15 @@ class ItemEpoch {
 
   // Returns a home column's `item_rows`, as Pass::BeginStripe left them, in the form that travels.
   // That has the whole state of the column, with its sum of errors.
-  Buffer PackColumn(const Buffer& item_rows) const;
+  Buffer PackColumn(const Buffer& item_rows, uint32_t part_count = 1) const;
 
-  // Trains `column` on `stripes`, which are its next ones. `packed` does not change, and the bytes
-  // of the result depend only on the column and the last stripe. Throws kCorruption.
+  // Trains one part of `column` on `stripes`, which are its next ones. `packed` does not change,
+  // and the bytes of the result depend only on the part and the last stripe. Throws kCorruption.
   VisitResult RunVisit(uint32_t column, const Buffer& packed,
                        std::span<const VisitedStripe> stripes, Executor& executor) const;
 
-  // Writes a column that has visited every stripe to the `item_rows` that it was packed from, and
-  // adds to its home stripe's `statistics`. Throws kCorruption.
+  // Writes a column whose parts have visited every stripe to the `item_rows` that it was packed
+  // from, and adds to its home stripe's `statistics`. Throws kCorruption.
   void UnpackColumn(const Buffer& packed, Buffer& item_rows, std::string& statistics) const;
 
   // As Pass::RunBlock, with the rows and the total error of a visit to one stripe, on one thread.

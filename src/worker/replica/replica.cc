@@ -35,7 +35,8 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
       engine_options_{.blocks_per_update = GetColumnsPerUpdate(data_->grid) *
                                            static_cast<uint32_t>(data_->stripes.size()),
                       .runs_waves = true,
-                      .runs_visits = context.audit_fraction.has_value(),
+                      .runs_visits = GetAuditFraction(context, data_->grid).has_value(),
+                      .column_part_count = GetColumnPartCount(context, *data_),
                       .ranks_stripes = false},
       engine_(std::make_shared<SegmentEngine>(
           context.options, data_, context.executor,

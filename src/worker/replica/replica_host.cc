@@ -427,9 +427,9 @@ std::vector<Replica*> ReplicaHost::ListReplicas() {
   return replicas;
 }
 
-const Grid* ReplicaHost::FindGrid() const {
+const SegmentData* ReplicaHost::FindSegmentData() const {
   for (const auto& [segment, slot] : slots_) {
-    if (slot.data) return &slot.data->grid;
+    if (slot.data) return slot.data.get();
   }
   return nullptr;
 }
@@ -472,7 +472,7 @@ void ReplicaHost::Poll() {
     if (held_order_ && !context_.cache.IsWriting(replica->GetSegment()))
       replica->SaveRows(*held_order_);
   }
-  visits_.Poll(placement_, order_, FindGrid(), replicas, has_lease);
+  visits_.Poll(placement_, order_, FindSegmentData(), replicas, has_lease);
   const bool acknowledges = std::ranges::any_of(
       replicas, [](Replica* replica) { return replica->GetRing().IsAcknowledgementDue(); });
   for (Replica* replica : replicas) {

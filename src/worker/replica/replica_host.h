@@ -102,7 +102,7 @@ class ReplicaHost {
   Slot* FindSlot(uint32_t segment, uint64_t since_generation);
   Replica* FindReplica(uint32_t segment);
   std::vector<Replica*> ListReplicas();
-  const Grid* FindGrid() const;
+  const SegmentData* FindSegmentData() const;
   void Poll();
   void Send(uint32_t node, Channel channel, PeerBatch batch);
   void SendAndConfirm(uint32_t node, Channel channel, PeerBatch batch,

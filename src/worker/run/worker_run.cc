@@ -160,6 +160,7 @@ void WorkerRun::CreateHost(uint32_t local_node,
       .memory_limit_bytes = context_.GetJobMemoryLimit(definition_.transfer_bytes()),
       .replica_count = definition_.replica_count()};
   if (definition_.has_audit_fraction()) replica.audit_fraction = definition_.audit_fraction();
+  replica.column_part_count = context_.column_part_count;
   replica.store_blob = std::bind_front(&BlobService::Store, &context_.blobs);
   replica.send_report = [this](proto::job::Report report, std::vector<Buffer> attachments) {
     if (report.has_saved_shards()) SendStatus();  // The job's final counters.

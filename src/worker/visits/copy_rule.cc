@@ -6,16 +6,16 @@
 
 namespace dsgd {
 
-void AddHolder(ColumnHolders& holders, ColumnHolder holder) {
+void AddHolder(PartHolders& holders, PartHolder holder) {
   if (holder.position <= GetHolderPosition(holders, holder.node)) return;
-  std::erase_if(holders, [&](const ColumnHolder& other) { return other.node == holder.node; });
+  std::erase_if(holders, [&](const PartHolder& other) { return other.node == holder.node; });
   holders.insert(
-      std::ranges::lower_bound(holders, holder.position, std::greater(), &ColumnHolder::position),
+      std::ranges::lower_bound(holders, holder.position, std::greater(), &PartHolder::position),
       holder);
 }
 
-uint32_t GetHolderPosition(const ColumnHolders& holders, uint32_t node) {
-  const auto holder = std::ranges::find(holders, node, &ColumnHolder::node);
+uint32_t GetHolderPosition(const PartHolders& holders, uint32_t node) {
+  const auto holder = std::ranges::find(holders, node, &PartHolder::node);
   return holder == holders.end() ? 0 : holder->position;
 }
 
@@ -61,10 +61,10 @@ size_t CopyRule::MeasureDeficit(std::span<const uint32_t> nodes) const {
          subtract(spread_.host_count, spread.host_count);
 }
 
-uint32_t CopyRule::GetFinishedPosition(const ColumnHolders& holders) const {
+uint32_t CopyRule::GetFinishedPosition(const PartHolders& holders) const {
   std::vector<uint32_t> nodes;
   nodes.reserve(holders.size());
-  for (const ColumnHolder& holder : holders) {
+  for (const PartHolder& holder : holders) {
     nodes.push_back(holder.node);
     if (nodes.size() >= node_count_ && MeasureDeficit(nodes) == 0) return holder.position;
   }

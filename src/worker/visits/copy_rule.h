@@ -1,4 +1,4 @@
-// Which sets of workers protect a column's state as well as replicas protect a segment.
+// Which sets of workers protect a part's state as well as replicas protect a segment.
 #pragma once
 
 #include <cstdint>
@@ -10,18 +10,18 @@
 
 namespace dsgd {
 
-struct ColumnHolder {
+struct PartHolder {
   uint32_t node = 0;
   uint32_t position = 0;
 };
 
 // Distinct nodes, by descending position.
-using ColumnHolders = std::vector<ColumnHolder>;
+using PartHolders = std::vector<PartHolder>;
 
 // Raises the position of holder.node, or adds it.
-void AddHolder(ColumnHolders& holders, ColumnHolder holder);
+void AddHolder(PartHolders& holders, PartHolder holder);
 // Returns 0 if `node` is not in `holders`.
-uint32_t GetHolderPosition(const ColumnHolders& holders, uint32_t node);
+uint32_t GetHolderPosition(const PartHolders& holders, uint32_t node);
 
 // A set of participants suffices if it has `copy_count` nodes that are not retiring, in as many
 // failure domains and on as many hosts as the least spread segment. Where the placement lacks such
@@ -39,7 +39,7 @@ class CopyRule {
   // Returns 0 if the distinct `nodes` suffice, and otherwise a larger number the more they lack.
   size_t MeasureDeficit(std::span<const uint32_t> nodes) const;
   // Returns the highest position whose holders, with those of later positions, suffice; or 0.
-  uint32_t GetFinishedPosition(const ColumnHolders& holders) const;
+  uint32_t GetFinishedPosition(const PartHolders& holders) const;
 
  private:
   CopySpread MeasureSpread(std::span<const uint32_t> nodes) const;

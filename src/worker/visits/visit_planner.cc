@@ -10,7 +10,7 @@ namespace dsgd {
 namespace {
 
 // A larger window would only take memory.
-constexpr uint32_t kMaxWindowVisitCount = 24;
+constexpr uint32_t kMaxWindowVisitCount = 48;
 
 }  // namespace
 
@@ -22,8 +22,8 @@ VisitPlanner::VisitPlanner(VisitParameters parameters, std::shared_ptr<const Pla
       window_visit_count_(kMaxWindowVisitCount) {
   const Grid& grid = parameters_.grid;
   if (parameters_.copy_count == 1 || rule_.GetParticipants().size() == 1) return;
-  window_ = std::max(1U, grid.size / (parameters_.copy_count - 1));
-  max_visit_length_ = std::max(1U, window_ / 2);
+  window_ = std::max(1U, grid.size / (parameters_.copy_count - 1)) * parameters_.part_count;
+  max_visit_length_ = std::clamp(window_ / 2, 1U, grid.size);
   const uint32_t typical_length =
       std::min(max_visit_length_, parameters_.copy_count * grid.size / grid.segment_count);
   window_visit_count_ = std::min(window_ / typical_length, kMaxWindowVisitCount);
@@ -35,7 +35,7 @@ size_t VisitPlanner::GetMaxRunningCount() const {
 }
 
 uint32_t VisitPlanner::GetMaxActiveCount(uint32_t segment, const PeerLoads& loads) const {
-  // A column that is away is in the windows of its last two trainers. Further ones keep the threads
+  // A part that is away is in the windows of its last two trainers. Further ones keep the threads
   // busy, but need witnesses.
   const uint32_t mean_count = window_visit_count_ / 2 + (loads.IsComputeBound() ? 2 : 0);
   const Grid& grid = parameters_.grid;
@@ -67,7 +67,7 @@ bool VisitPlanner::IsAudited(uint32_t column, uint32_t segment) const {
 }
 
 void VisitPlanner::PlanVisit(Visit& visit) const {
-  const uint32_t column = visit.column;
+  const uint32_t column = visit.part.column;
   const uint32_t reach = GetReach(parameters_.local_node, column, visit.input.position);
   uint32_t end = visit.expected ? visit.expected->end_position : visit.input.position;
   while (end < reach && !IsAudited(column, GetSegment(column, end))) {
@@ -80,7 +80,7 @@ void VisitPlanner::PlanVisit(Visit& visit) const {
 }
 
 uint32_t VisitPlanner::SelectTrainer(uint32_t column, uint32_t position, bool is_audited,
-                                     const ColumnHolders& holders, const PeerLoads& loads) const {
+                                     const PartHolders& holders, const PeerLoads& loads) const {
   const uint32_t segment = GetSegment(column, position);
   // A shorter visit costs bytes, so a trainer is bypassed only if it has a backlog.
   const uint32_t tolerated_backlog =
@@ -91,7 +91,7 @@ uint32_t VisitPlanner::SelectTrainer(uint32_t column, uint32_t position, bool is
         peer.untrained_count - std::min(peer.untrained_count, peer.undelivered_count);
     // With the latest holders, the trainer should finish their visits without a witness.
     std::vector<uint32_t> nodes = {node};
-    for (const ColumnHolder& holder : holders | std::views::take(parameters_.copy_count - 1)) {
+    for (const PartHolder& holder : holders | std::views::take(parameters_.copy_count - 1)) {
       if (holder.node != node) nodes.push_back(holder.node);
     }
     return std::tuple(!IsInSync(*placement_, segment, node),

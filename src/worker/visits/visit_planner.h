@@ -17,6 +17,7 @@ namespace dsgd {
 
 struct VisitParameters {
   Grid grid;
+  uint32_t part_count = 1;  // Of each column.
   uint32_t pass = 0;
   uint32_t local_node = 0;
   uint32_t copy_count = 1;  // The job's replicas.
@@ -29,7 +30,7 @@ struct VisitParameters {
 struct PeerLoads {
   struct Peer {
     uint32_t undelivered_count = 0;  // Of the states that it was sent.
-    uint32_t untrained_count = 0;    // Of the columns that it was sent to train.
+    uint32_t untrained_count = 0;    // Of the parts that it was sent to train.
   };
 
   Peer GetPeer(uint32_t node) const {
@@ -55,10 +56,10 @@ class VisitPlanner {
   const Placement& GetPlacement() const { return *placement_; }
   const CopyRule& GetCopyRule() const { return rule_; }
 
-  // Returns the most blocks that a worker may have started and not yet finished.
+  // Returns the most blocks of parts that a worker may have started and not yet finished.
   uint32_t GetWindow() const { return window_; }
   size_t GetMaxRunningCount() const;
-  // Returns how many of the home columns of `segment` may be away at a time.
+  // Returns how many parts of the home columns of `segment` may be away at a time.
   uint32_t GetMaxActiveCount(uint32_t segment, const PeerLoads& loads) const;
 
   uint32_t GetSegment(uint32_t column, uint32_t position) const;
@@ -70,7 +71,7 @@ class VisitPlanner {
 
   // Returns a holder of the column's next stripe: another worker than this one if `is_audited`.
   uint32_t SelectTrainer(uint32_t column, uint32_t position, bool is_audited,
-                         const ColumnHolders& holders, const PeerLoads& loads) const;
+                         const PartHolders& holders, const PeerLoads& loads) const;
 
   // Returns the participant that `nodes` lack most, or nothing if they suffice or all that would
   // help are stalled.

@@ -1,13 +1,13 @@
 // One worker's part in an item epoch, as a state machine without I/O (journal/design/visits.md).
 //
-// Each column has one trainer at a time, which visits it and sends the result to the next. A worker
-// keeps its latest state of a column until enough workers (CopyRule) have later ones. A visit is
-// finished once enough have its result or a later state: two hops later, or after witness copies.
-// The blocks of a worker's unfinished visits fit into a window, which bounds what a failure
-// repeats.
+// Each part of a column has one trainer at a time, which visits it and sends the result to the
+// next. A worker keeps its latest state of a part until enough workers (CopyRule) have later ones.
+// A visit is finished once enough have its result or a later state: two hops later, or after
+// witness copies. The blocks of a worker's unfinished visits fit into a window, which bounds what a
+// failure repeats. All counts of blocks are per part, so a whole block counts once for each part.
 //
 // A generation starts with each participant's inventory. Their union, the cut, names the latest
-// state of every column. That state gets its copies again, and the column continues from it.
+// state of every part. That state gets its copies again, and the part continues from it.
 #pragma once
 
 #include <cstdint>
@@ -33,7 +33,7 @@ class VisitProtocol {
  public:
   // `on_stored` is called for each state that this worker keeps.
   VisitProtocol(VisitParameters parameters,
-                std::function<void(uint32_t column, const ColumnState&)> on_stored);
+                std::function<void(uint32_t part, const PartState&)> on_stored);
 
   // Stops starting visits until SetCut. This worker must be a participant of `placement`.
   void SetPlacement(std::shared_ptr<const Placement> placement);
@@ -47,19 +47,19 @@ class VisitProtocol {
   void Receive(uint32_t sender, VisitBatch batch);
   // Call it before each other call that follows a wait. The time affects only choices.
   void AdvanceTime(TimePoint now);
-  // Columns and copies avoid these nodes.
+  // Parts and copies avoid these nodes.
   void SetStalledNodes(std::set<uint32_t> nodes);
 
   // Returns the next visit to run, if there is one and the window has room for it. Call it only
   // while this worker has a lease, and the rows of all its in-sync replicas.
   std::optional<Visit> StartVisit();
-  void FinishVisit(uint32_t column, VisitOutput output);
+  void FinishVisit(uint32_t part, VisitOutput output);
 
   // Returns the messages to send, by receiver.
   std::map<uint32_t, VisitBatch> TakeMessages();
 
-  // Returns this worker's latest state of `column`, which is at position 0 if it has none.
-  const ColumnState& GetState(uint32_t column) const { return columns_[column].state; }
+  // Returns this worker's latest state of `part`, which is at position 0 if it has none.
+  const PartState& GetState(uint32_t part) const { return parts_[part].state; }
   // Returns the blocks that had started, as far as the participants knew, and that the cut lacks.
   uint64_t GetRepeatedBlockCount() const { return repeated_block_count_; }
   // Whether work could be lost if this worker left, although it is retiring.
@@ -67,18 +67,18 @@ class VisitProtocol {
   bool HasUndeliveredStates() const;
 
  private:
-  struct Column {
-    ColumnState state;
-    ColumnHolders holders;  // Those at finished_position or later.
-    ColumnHolders sent;     // Its own copies of this generation, delivered or not.
+  struct Part {
+    PartState state;
+    PartHolders holders;  // Those at finished_position or later.
+    PartHolders sent;     // Its own copies of this generation, delivered or not.
     uint32_t finished_position = 0;
     uint32_t started_position = 0;
     bool is_active = false;  // On its home's owner: it has left and not yet returned.
   };
 
-  // A column of which this worker is the trainer.
-  struct QueuedColumn {
-    uint32_t column = 0;
+  // A part of which this worker is the trainer.
+  struct QueuedPart {
+    uint32_t part = 0;
     uint32_t sender = 0;
     std::optional<VisitAudit> audit;
   };
@@ -89,39 +89,40 @@ class VisitProtocol {
   };
 
   struct UnfinishedVisit {
-    uint32_t column = 0;
+    uint32_t part = 0;
     uint32_t end_position = 0;
     uint32_t block_count = 0;
   };
 
-  // The columns of a segment that this worker owns.
+  // The parts of the columns of a segment that this worker owns.
   struct Home {
-    std::deque<uint32_t> waiting_columns;
+    std::deque<uint32_t> waiting_parts;
     uint32_t active_count = 0;
   };
 
-  void ResumeColumn(uint32_t index);
-  void AdmitColumns(uint32_t segment);
-  void RouteColumn(uint32_t index, const std::optional<VisitAudit>& audit);
-  proto::visit::ColumnState& SendState(uint32_t node, uint32_t index);
+  uint32_t GetColumn(uint32_t index) const { return index / parameters_.part_count; }
+  void ResumePart(uint32_t index);
+  void AdmitParts(uint32_t segment);
+  void RoutePart(uint32_t index, const std::optional<VisitAudit>& audit);
+  proto::visit::PartState& SendState(uint32_t node, uint32_t index);
   void SendWitnessCopies(uint32_t index);
   void MakeRoom(uint32_t block_count);
-  void ReceiveState(uint32_t sender, const proto::visit::ColumnState& message, Buffer packed);
-  void StoreState(uint32_t index, ColumnState state);
+  void ReceiveState(uint32_t sender, const proto::visit::PartState& message, Buffer packed);
+  void StoreState(uint32_t index, PartState state);
   void DropState(uint32_t index);
-  // Returns the column's index.
-  uint32_t MergeHolders(const proto::visit::ColumnHolders& message);
+  // Returns the part's index.
+  uint32_t MergeHolders(const proto::visit::PartHolders& message);
   void UpdateFinishedPosition(uint32_t index);
-  void DescribeHolders(uint32_t index, proto::visit::ColumnHolders& message) const;
+  void DescribeHolders(uint32_t index, proto::visit::PartHolders& message) const;
   void NotifyNode(uint32_t node, uint32_t index);
 
   const VisitParameters parameters_;
-  const std::function<void(uint32_t, const ColumnState&)> on_stored_;
-  std::vector<Column> columns_;
-  std::map<uint32_t, RunningVisit> running_;  // By column.
+  const std::function<void(uint32_t, const PartState&)> on_stored_;
+  std::vector<Part> parts_;
+  std::map<uint32_t, RunningVisit> running_;  // By part.
   std::vector<UnfinishedVisit> unfinished_;   // Of all generations, the oldest first.
   uint32_t unfinished_block_count_ = 0;
-  std::deque<uint32_t> dropped_columns_;  // The latest.
+  std::deque<uint32_t> dropped_parts_;  // The latest.
   TimePoint time_;
 
   // The current generation.
@@ -129,7 +130,7 @@ class VisitProtocol {
   std::optional<proto::visit::ColumnInventory> inventory_;
   bool has_cut_ = false;
   uint64_t repeated_block_count_ = 0;
-  std::deque<QueuedColumn> queue_;
+  std::deque<QueuedPart> queue_;
   std::map<uint32_t, Home> homes_;  // By segment.
   PeerLoads loads_;
   std::map<uint32_t, VisitBatch> messages_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/buffer_concatenation.h"
+
 namespace dsgd {
 namespace {
 
@@ -14,17 +16,28 @@ constexpr Duration kBypassTimeout = 150ms;
 // The ledgers of an epoch must fit into one value of etcd, at up to 2 bytes for most numbers.
 constexpr size_t kMaxLedgerValueCount = 3'000'000;
 
-proto::job::StripeEntry DescribeColumn(const Grid& grid, uint32_t column,
-                                       const ColumnState& state) {
+// Gives the replica the column whose `parts` have all visited every stripe.
+void ReturnColumn(const Grid& grid, uint32_t column, std::span<const PartState* const> parts,
+                  Replica& replica) {
   proto::job::StripeEntry entry;
-  // The visits of a ledger are consecutive, so their stripes are distinct.
-  entry.set_block_count(state.ledger.back().end_position);
-  entry.set_distinct_column_count(entry.block_count());
-  entry.set_rating_count(state.rating_count);
-  const std::vector<int32_t> values = EncodeColumnLedger(grid, column, state.ledger);
+  ColumnLedger ledger;
+  std::vector<Buffer> packed;
+  uint32_t block_count = grid.size;
+  for (const PartState* state : parts) {
+    VerifyState(column, *state);
+    // The visits of a part are consecutive, so their stripes are distinct.
+    block_count = std::min(block_count, state->ledger.back().end_position);
+    entry.set_rating_count(entry.rating_count() + state->rating_count);
+    ledger.insert(ledger.end(), state->ledger.begin(), state->ledger.end());
+    packed.push_back(state->packed);
+  }
+  entry.set_block_count(block_count);
+  entry.set_distinct_column_count(block_count);
+  const std::vector<int32_t> values = EncodeColumnLedger(grid, column, ledger);
   if (values.size() <= kMaxLedgerValueCount / grid.size)
     entry.mutable_visits()->Assign(values.begin(), values.end());
-  return entry;
+  replica.ReturnColumn(column - grid.GetFirstStripe(grid.GetSegment(column)),
+                       ConcatenateBuffers(packed), entry);
 }
 
 }  // namespace
@@ -39,14 +52,14 @@ void VisitRunner::ReceiveCut(proto::visit::ColumnInventory cut) {
 }
 
 void VisitRunner::Poll(const std::shared_ptr<const Placement>& placement,
-                       const std::optional<PassOrder>& order, const Grid* grid,
+                       const std::optional<PassOrder>& order, const SegmentData* data,
                        std::span<Replica* const> replicas, bool has_lease) {
   if (placement != placement_) FollowPlacement(placement);
   const std::optional<uint32_t> pass = order ? std::optional(order->spec.index) : std::nullopt;
   if (epoch_ && epoch_->pass != pass) epoch_.reset();
-  if (!epoch_ && context_.audit_fraction && order && order->spec.solved_side == Side::kItems &&
-      grid != nullptr && !active_segments_.empty()) {
-    StartEpoch(*pass, *grid);
+  if (!epoch_ && order && order->spec.solved_side == Side::kItems && data != nullptr &&
+      GetAuditFraction(context_, data->grid) && !active_segments_.empty()) {
+    StartEpoch(*pass, data->grid, GetColumnPartCount(context_, *data));
   }
   if (epoch_) {
     epoch_->protocol->AdvanceTime(context_.loop.GetTime());
@@ -87,23 +100,31 @@ void VisitRunner::FollowPlacement(const std::shared_ptr<const Placement>& placem
   if (epoch_) epoch_->protocol->SetPlacement(placement_);
 }
 
-void VisitRunner::StartEpoch(uint32_t pass, const Grid& grid) {
+void VisitRunner::StartEpoch(uint32_t pass, const Grid& grid, uint32_t part_count) {
   epoch_ = std::make_unique<Epoch>();
   Epoch& epoch = *epoch_;
   epoch.pass = pass;
   epoch.grid = grid;
-  const auto on_stored = [this](uint32_t column, const ColumnState& state) {
-    Trace({.column = column, .position = state.position});
-    if (state.position == epoch_->grid.size) epoch_->final_columns.push_back(column);
+  epoch.part_count = part_count;
+  epoch.final_part_counts.resize(grid.size);
+  const auto on_stored = [this](uint32_t id, const PartState& state) {
+    const ColumnPart part = ColumnPart::FromId(id, epoch_->part_count);
+    Trace({.part = part, .position = state.position});
+    if (state.position == epoch_->grid.size &&
+        ++epoch_->final_part_counts[part.column] == part.count) {
+      epoch_->final_columns.push_back(part.column);
+    }
   };
-  epoch.protocol.emplace(VisitParameters{.grid = grid,
-                                         .pass = pass,
-                                         .local_node = context_.local_node,
-                                         .copy_count = context_.replica_count,
-                                         .thread_count = context_.executor.GetThreadCount(),
-                                         .audit_fraction = context_.audit_fraction.value_or(0),
-                                         .seed = context_.options.seed},
-                         on_stored);
+  epoch.protocol.emplace(
+      VisitParameters{.grid = grid,
+                      .part_count = part_count,
+                      .pass = pass,
+                      .local_node = context_.local_node,
+                      .copy_count = context_.replica_count,
+                      .thread_count = context_.executor.GetThreadCount(),
+                      .audit_fraction = GetAuditFraction(context_, grid).value_or(0),
+                      .seed = context_.options.seed},
+      on_stored);
   epoch.protocol->SetPlacement(placement_);
   is_inventory_sent_ = false;
 }
@@ -115,9 +136,9 @@ void VisitRunner::ExchangeInventory() {
   if (!protocol.HasCut() && cut_.pass() == inventory->pass() &&
       cut_.generation() == inventory->generation()) {
     protocol.SetCut(cut_);
-    const uint32_t grid_size = epoch_->grid.size;
+    const uint32_t part_count = epoch_->grid.size * epoch_->part_count;
     repeated_sub_epochs_ = std::max<uint64_t>(
-        repeated_sub_epochs_, (protocol.GetRepeatedBlockCount() + grid_size - 1) / grid_size);
+        repeated_sub_epochs_, (protocol.GetRepeatedBlockCount() + part_count - 1) / part_count);
   }
   // A new leader may need it for other workers, although this one has the cut.
   if (std::exchange(is_inventory_sent_, true)) return;
@@ -140,8 +161,8 @@ void VisitRunner::DeliverMessages(std::optional<uint32_t> pass) {
 }
 
 void VisitRunner::StartVisit(Visit visit, const LentSegments& segments) {
-  const uint32_t column = visit.column;
-  Trace({.column = column,
+  const uint32_t id = visit.part.GetId();
+  Trace({.part = visit.part,
          .is_visit = true,
          .position = visit.input.position,
          .end_position = visit.end_position,
@@ -152,10 +173,10 @@ void VisitRunner::StartVisit(Visit visit, const LentSegments& segments) {
               &executor = context_.executor]() mutable {
     *output = RunVisit(visit, std::exchange(segments, {}), executor);
   };
-  const auto finish = [this, column, output](const std::optional<Error>& error) {
+  const auto finish = [this, id, output](const std::optional<Error>& error) {
     if (error) return context_.on_failed(*error);
     epoch_->protocol->AdvanceTime(context_.loop.GetTime());
-    epoch_->protocol->FinishVisit(column, std::move(*output));
+    epoch_->protocol->FinishVisit(id, std::move(*output));
     context_.request_poll();
   };
   RunInBackground(context_.executor, context_.loop, std::move(run), epoch_->scope.Bind(finish));
@@ -170,9 +191,10 @@ void VisitRunner::ReturnColumns(Replica& replica) {
     const uint32_t column = epoch_->final_columns[offered_count];
     const uint32_t index = column - epoch_->grid.GetFirstStripe(segment);
     if (index >= lent->stripes.size() || lent->stripes[index].is_solved) continue;
-    const ColumnState& state = epoch_->protocol->GetState(column);
-    VerifyColumn(column, state);
-    replica.ReturnColumn(index, state.packed, DescribeColumn(epoch_->grid, column, state));
+    std::vector<const PartState*> parts;
+    for (ColumnPart part{column, 0, epoch_->part_count}; part.index < part.count; ++part.index)
+      parts.push_back(&epoch_->protocol->GetState(part.GetId()));
+    ReturnColumn(epoch_->grid, column, parts, replica);
   }
 }
 
@@ -183,7 +205,7 @@ void VisitRunner::SendMessages() {
     states.message.mutable_visits()->set_pass(epoch_->pass);
     states.message.mutable_visits()->mutable_states()->Swap(batch.message.mutable_states());
     if (!batch.message.notices().empty() || batch.message.received_state_count() > 0 ||
-        batch.message.trained_column_count() > 0) {
+        batch.message.trained_part_count() > 0) {
       PeerBatch notices;
       *notices.message.mutable_visits() = std::move(batch.message);
       send_(node, Channel::kProgress, std::move(notices));
@@ -221,19 +243,19 @@ void VisitRunner::DescribeStatus(proto::job::WorkerStatus& status) const {
   if (!epoch_) return;
   status.set_has_unfinished_visits(status.generation() != placement_->generation() ||
                                    epoch_->protocol->HasUnfinishedWork());
-  // Columns finish one after another, so their share stands for the finished sub-epochs.
+  // Parts finish one after another, so their share stands for the finished sub-epochs.
   const Grid& grid = epoch_->grid;
-  uint64_t column_count = 0;
+  uint64_t part_count = 0;
   uint64_t final_count = 0;
   for (const uint32_t segment : active_segments_) {
     for (uint32_t column = grid.GetFirstStripe(segment); column < grid.GetFirstStripe(segment + 1);
          ++column) {
-      ++column_count;
-      final_count += epoch_->protocol->GetState(column).position == grid.size ? 1 : 0;
+      part_count += epoch_->part_count;
+      final_count += epoch_->final_part_counts[column];
     }
   }
   if (status.pass() == epoch_->pass) {
-    status.set_finished_sub_epochs(final_count * grid.size / column_count);
+    status.set_finished_sub_epochs(final_count * grid.size / part_count);
   }
 }
 

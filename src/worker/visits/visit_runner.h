@@ -31,10 +31,10 @@ class VisitRunner {
   void ReceiveCut(proto::visit::ColumnInventory cut);
   void ResendReports() { is_inventory_sent_ = false; }
 
-  // `order` is the newest pass, if any, and `grid` is null until the worker has a segment's
-  // ratings. No visit starts without `has_lease`. Throws kCorruption.
+  // `order` is the newest pass, if any, and `data` is that of any segment, or null until the worker
+  // has one. No visit starts without `has_lease`. Throws kCorruption.
   void Poll(const std::shared_ptr<const Placement>& placement,
-            const std::optional<PassOrder>& order, const Grid* grid,
+            const std::optional<PassOrder>& order, const SegmentData* data,
             std::span<Replica* const> replicas, bool has_lease);
 
   // Adds to what the replicas have described.
@@ -45,14 +45,16 @@ class VisitRunner {
   struct Epoch {
     uint32_t pass = 0;
     Grid grid;
+    uint32_t part_count = 1;
     std::optional<VisitProtocol> protocol;
-    std::vector<uint32_t> final_columns;  // In the order of their arrival.
+    std::vector<uint32_t> final_part_counts;  // By column.
+    std::vector<uint32_t> final_columns;      // In the order of their arrival.
     // By segment: a replica's hand-off, and how many of final_columns it has been offered.
     std::map<uint32_t, std::pair<std::weak_ptr<const LentSegment>, size_t>> offered_counts;
     CallbackScope scope;
   };
 
-  void StartEpoch(uint32_t pass, const Grid& grid);
+  void StartEpoch(uint32_t pass, const Grid& grid, uint32_t part_count);
   void FollowPlacement(const std::shared_ptr<const Placement>& placement);
   void ExchangeInventory();
   void DeliverMessages(std::optional<uint32_t> pass);

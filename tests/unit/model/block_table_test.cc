@@ -52,6 +52,28 @@ class BlockTableTest : public testing::Test {
       uint32_t rating_count = 0;
       VisitRatings(block, [&](auto...) { ++rating_count; });
       EXPECT_EQ(table.GetRatingCount(column), rating_count);
+      ExpectRatingsOfIntervals(table, column);
+    }
+  }
+
+  static void ExpectRatingsOfIntervals(const BlockTable& table, uint32_t column) {
+    const auto decode = [&](ItemInterval items) {
+      Ratings ratings;
+      VisitRatings(table.DecodeBlock(column, items),
+                   [&](auto... fields) { ratings.emplace_back(fields...); });
+      return ratings;
+    };
+    const Ratings all = decode({});
+    for (size_t index = 0; index < all.size(); index += 1 + all.size() / 5) {
+      const ItemInterval items{std::get<0>(all[index]), std::get<0>(all[(index + all.size()) / 2])};
+      const auto is_outside = [&](const auto& rating) {
+        return std::get<0>(rating) < items.first || std::get<0>(rating) >= items.end;
+      };
+      Ratings expected = all;
+      std::erase_if(expected, is_outside);
+      Ratings ratings = decode(items);
+      EXPECT_LE(std::erase_if(ratings, is_outside), 256);
+      ASSERT_EQ(ratings, expected);
     }
   }
 

@@ -8,8 +8,10 @@
 
 #include <random>
 
+#include "base/buffer_concatenation.h"
 #include "model/epochs/items/item_codec.h"
 #include "model/epochs/items/item_ranges.h"
+#include "model/epochs/items/packed_column.h"
 #include "model/kernel/random_block.h"
 #include "model/rows/row_math.h"
 #include "model/stripe_errors.h"
@@ -110,6 +112,12 @@ class TestColumn {
       std::string statistics;
       epoch_.UnpackColumn(packed, items, statistics);
       expect_result(items, statistics);
+      for (const uint32_t part_count : {3, 16}) {
+        statistics.clear();
+        items = rows_.items;
+        epoch_.UnpackColumn(RunVisits(/*visit_size=*/3, divided, part_count), items, statistics);
+        expect_result(items, statistics);
+      }
       items = Buffer::CopyFrom(rows_.items.AsText());
       statistics.clear();
       for (const StripeData& stripe : data_) {
@@ -122,18 +130,23 @@ class TestColumn {
   }
 
  private:
-  Buffer RunVisits(size_t visit_size, Executor& executor) const {
-    Buffer packed = epoch_.PackColumn(rows_.items);
+  Buffer RunVisits(size_t visit_size, Executor& executor, uint32_t part_count = 1) const {
+    std::vector<Buffer> parts = SplitPackedColumn(epoch_.PackColumn(rows_.items, part_count));
     uint64_t rating_count = 0;
-    for (size_t first = 0; first < kStripeCount; first += visit_size) {
-      const auto visit =
-          std::span(stripes_).subspan(first, std::min(visit_size, kStripeCount - first));
-      const VisitResult result = epoch_.RunVisit(0, packed, visit, executor);
-      packed = result.packed;
-      rating_count += result.rating_count;
+    std::vector<VisitedStripe> stripes = stripes_;
+    for (uint32_t part = 0; part < part_count; ++part) {
+      for (VisitedStripe& stripe : stripes)
+        stripe.items = GetPartItems(kItemCount, part, part_count);
+      for (size_t first = 0; first < kStripeCount; first += visit_size) {
+        const auto visit =
+            std::span(stripes).subspan(first, std::min(visit_size, kStripeCount - first));
+        const VisitResult result = epoch_.RunVisit(0, parts.at(part), visit, executor);
+        parts[part] = result.packed;
+        rating_count += result.rating_count;
+      }
     }
     EXPECT_EQ(rating_count, rating_count_);
-    return packed;
+    return ConcatenateBuffers(parts);
   }
 
   const SolverParameters parameters_;
@@ -270,7 +283,7 @@ TEST(ItemEpochTest, VisitMapsItemIndicesAndRefusesAShortColumn) {
   ImmediateExecutor executor;
   const auto visit = [&](std::vector<TestRating> ratings, std::vector<uint32_t> item_indices) {
     const StripeData data{.training = PackOneBlock(ratings)};
-    const VisitedStripe stripe{&data, rows.users.data(), item_indices};
+    const VisitedStripe stripe{&data, rows.users.data(), {}, item_indices};
     return std::string(
         epoch.RunVisit(0, epoch.PackColumn(rows.items), {&stripe, 1}, executor).packed.AsText());
   };
@@ -347,7 +360,7 @@ TEST(ItemEpochTest, HitItemDoesNotUnbalanceTheOtherRanges) {
       ratings.push_back({user, item, 1});
   }
   BlockRuns block;
-  block.ReadBlock(PackOneBlock(ratings).DecodeBlock(0), {});
+  block.ReadBlock(PackOneBlock(ratings).DecodeBlock(0));
   const std::vector<ItemRange> ranges = PlanItemRanges(block, 8);
   ASSERT_EQ(ranges.size(), 8);
   EXPECT_EQ(std::pair(ranges[0].first, ranges[0].end), std::pair(size_t{400}, size_t{401}));

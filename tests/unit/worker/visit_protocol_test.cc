@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "engine/visit_policy.h"
 #include "support/visit_cluster.h"
 
 namespace dsgd {
@@ -18,9 +19,11 @@ class VisitProtocolTest : public testing::TestWithParam<std::tuple<uint32_t, uin
 TEST_P(VisitProtocolTest, TrainsEachBlockOnceAndKeepsOnlyFinalColumns) {
   const auto [worker_count, replica_count, audit_fraction] = GetParam();
   constexpr uint32_t kGridSize = 41;
-  for (const double column_seconds : {1e-6, 1e-2}) {
+  for (const auto& [column_seconds, part_count] :
+       {std::pair(1e-6, 1U), {1e-2, 1}, {1e-6, 3}, {1e-2, 3}}) {
     VisitCluster cluster({.worker_count = worker_count,
                           .grid_size = kGridSize,
+                          .part_count = part_count,
                           .replica_count = replica_count,
                           .audit_fraction = audit_fraction,
                           .block_seconds = 1e-3,
@@ -32,11 +35,11 @@ TEST_P(VisitProtocolTest, TrainsEachBlockOnceAndKeepsOnlyFinalColumns) {
       EXPECT_EQ(cluster.CountStates(worker), 0);
       EXPECT_FALSE(cluster.workers[worker].protocol->HasUnfinishedWork());
     }
-    EXPECT_EQ(block_count, kGridSize * kGridSize);
-    for (uint32_t column = 0; column < kGridSize; ++column) {
-      const uint32_t home = Grid{kGridSize, worker_count}.GetSegment(column);
+    EXPECT_EQ(block_count, kGridSize * kGridSize * part_count);
+    for (uint32_t part = 0; part < kGridSize * part_count; ++part) {
+      const uint32_t home = Grid{kGridSize, worker_count}.GetSegment(part / part_count);
       for (const uint32_t node : ListActiveNodes(cluster.placement, home)) {
-        EXPECT_EQ(cluster.workers[node].protocol->GetState(column).position, kGridSize);
+        EXPECT_EQ(cluster.workers[node].protocol->GetState(part).position, kGridSize);
       }
     }
   }
@@ -58,6 +61,20 @@ TEST(VisitScheduleTest, BusyLinksCarryFewWitnessCopiesAndWorkersKeepFewStates) {
   EXPECT_LT(max_state_count, 24);
 }
 
+// The cores and the links need 1.5 s each, and a window has room for two visits of whole columns.
+TEST(VisitScheduleTest, PartsKeepSixteenWorkersOfFourThreadsBusy) {
+  VisitClusterShape shape{.worker_count = 16,
+                          .grid_size = 416,
+                          .thread_count = 4,
+                          .visit_thread_count = 1,
+                          .block_seconds = 1.4e-4,
+                          .column_seconds = 8e-3,
+                          .delay_seconds = 1e-3};
+  EXPECT_GT(VisitCluster(shape).RunEpoch(), 5);
+  shape.part_count = CountColumnParts({416, 16}, /*rating_count=*/2'000'000'000);
+  EXPECT_LT(VisitCluster(shape).RunEpoch(), 2);
+}
+
 TEST(VisitScheduleTest, AnInventoryDoesNotGrowWithTheVisits) {
   VisitCluster cluster({.worker_count = 60, .grid_size = 600});
   cluster.RunEpoch();
@@ -65,7 +82,7 @@ TEST(VisitScheduleTest, AnInventoryDoesNotGrowWithTheVisits) {
   VisitProtocol& protocol = *cluster.workers[0].protocol;
   protocol.SetPlacement(std::make_shared<const Placement>(cluster.placement));
   // It has visited 200 columns, of which 30 are its own.
-  EXPECT_LT(protocol.GetInventory()->columns_size(), 90);
+  EXPECT_LT(protocol.GetInventory()->parts_size(), 90);
 }
 
 TEST(VisitScheduleTest, ASlowWorkerTrainsLess) {
@@ -92,7 +109,7 @@ TEST(VisitScheduleTest, AStateIsDroppedOnlyAfterLaterOnesAreInThreeDomains) {
   shape.domain_count = 3;
   VisitCluster cluster(shape);
   std::map<uint32_t, std::map<uint32_t, uint32_t>> positions;  // By column and domain.
-  cluster.on_stored = [&](uint32_t worker, uint32_t column, const ColumnState& state) {
+  cluster.on_stored = [&](uint32_t worker, uint32_t column, const PartState& state) {
     positions[column][worker % 3] = state.position;
     std::set<uint32_t> domains;
     for (uint32_t other = 0; other < shape.worker_count; ++other) {
@@ -107,7 +124,7 @@ TEST(VisitScheduleTest, AStateIsDroppedOnlyAfterLaterOnesAreInThreeDomains) {
 TEST(VisitScheduleTest, AStalledWorkerGetsNoColumnAndNoWitnessCopy) {
   VisitCluster cluster(kShape);
   cluster.stalled_nodes = {5};
-  cluster.on_stored = [&](uint32_t worker, uint32_t, const ColumnState& state) {
+  cluster.on_stored = [&](uint32_t worker, uint32_t, const PartState& state) {
     EXPECT_TRUE(worker != 5 || state.position == kShape.grid_size);
   };
   cluster.RunEpoch();
@@ -123,6 +140,13 @@ TEST(ColumnLedgerTest, RegularVisitsTakeAFewValues) {
   EXPECT_EQ(EncodeColumnLedger(grid, 0, ledger).size(), 9);
   ledger[50] = {ledger[50].end_position - 2, 7, 5};
   EXPECT_EQ(DecodeColumnLedger(grid, 0, 300, EncodeColumnLedger(grid, 0, ledger)), ledger);
+}
+
+TEST(ColumnLedgerTest, PartsFollowEachOther) {
+  const Grid grid{12, 4};
+  const ColumnLedger ledger = {{8, 0, 1}, {12, 3, 1}, {12, 0, 1}, {1, 1, 1}, {12, 2, 2}};
+  EXPECT_EQ(DecodeColumnLedger(grid, 1, 4, EncodeColumnLedger(grid, 1, ledger)), ledger);
+  EXPECT_THROW(DecodeColumnLedger(grid, 1, 4, std::array{INT32_MAX, 1, 0}), Error);
 }
 
 }  // namespace

@@ -6,9 +6,9 @@
 
 namespace dsgd {
 
-void BlockRuns::ReadBlock(std::span<const BlockEntry> block,
+void BlockRuns::ReadBlock(std::span<const BlockEntry> block, ItemInterval items,
                           std::span<const uint32_t> item_indices) {
-  run_count_ = rating_count_ = 0;
+  first_run_ = run_count_ = rating_count_ = 0;
   if (block.empty()) return;
   if (ratings_.size() < block.size_bytes() + kPaddingRatings * sizeof(BlockEntry)) {
     const size_t capacity = block.size() + block.size() / 8 + kPaddingRatings;
@@ -33,12 +33,18 @@ void BlockRuns::ReadBlock(std::span<const BlockEntry> block,
     ratings[count++] = entry;
   }
   *run = {UINT32_MAX, count};
-  rating_count_ = count;
   run_count_ = run - runs_.AsSpan<Run>().data();
-  if (item_indices.empty()) return;
-  RequireValid(item < item_indices.size(), "a block", "item index");
-  for (Run& mapped : runs_.AsMutableSpan<Run>().first(run_count_))
-    mapped.item = item_indices[mapped.item];
+  const std::span<const Run> runs = GetRuns(items.first, items.end);
+  first_run_ = runs.data() - runs_.AsSpan<Run>().data();
+  run_count_ = runs.size();
+  if (runs.empty()) return;
+  rating_count_ = runs.back().first + GetSize(runs.back()) - runs.front().first;
+  RequireValid(item_indices.empty() || runs.back().item - items.first < item_indices.size(),
+               "a block", "item index");
+  for (Run& mapped : runs_.AsMutableSpan<Run>().subspan(first_run_, run_count_)) {
+    const uint32_t index = mapped.item - items.first;
+    mapped.item = item_indices.empty() ? index : item_indices[index];
+  }
 }
 
 std::span<const BlockRuns::Run> BlockRuns::GetRuns(size_t first_item, size_t end_item) const {

@@ -32,7 +32,7 @@ class ItemRunSolver {
     for (size_t first = 0; first < runs.size(); first += kMaxRunCount) {
       const auto slice = runs.subspan(first, std::min(kMaxRunCount, runs.size() - first));
       SortRuns(slice);
-      OrderRatings(shape.GetLayout(), block.GetRatings().data(), slice, user_planes, item_rows);
+      OrderRatings(shape.GetLayout(), block.GetRatings(), slice, user_planes, item_rows);
       StepRuns(plan, slice);
     }
     return stepper_.GetError();

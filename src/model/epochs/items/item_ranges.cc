@@ -7,7 +7,7 @@ namespace dsgd {
 
 std::vector<ItemRange> PlanItemRanges(const BlockRuns& sample, size_t count) {
   constexpr size_t kRunCost = 2;  // A rating costs 1.
-  size_t remaining_cost = sample.GetRatings().size() + kRunCost * sample.GetRuns().size();
+  size_t remaining_cost = sample.GetRatingCount() + kRunCost * sample.GetRuns().size();
   std::vector<ItemRange> ranges(1);
   for (const BlockRuns::Run& run : sample.GetRuns()) {
     const size_t cost = BlockRuns::GetSize(run) + kRunCost;

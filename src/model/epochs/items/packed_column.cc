@@ -4,11 +4,14 @@
 #include <cstring>
 #include <vector>
 
+#include "base/buffer_concatenation.h"
 #include "base/validation.h"
 #include "model/epochs/items/item_codec.h"
 
 namespace dsgd {
 namespace {
+
+constexpr std::string_view kSubject = "a packed column";
 
 struct PackedColumnHeader {
   int64_t error;
@@ -30,7 +33,43 @@ Buffer ReuseColumnStorage(size_t size, Buffer& storage) {
   return storage.Slice(0, size);
 }
 
+struct PartLayout {
+  PackedColumnHeader header{};
+  std::vector<uint64_t> offsets;  // Of each chunk, and of the part's end.
+};
+
+// Reads the part at the start of `packed`.
+PartLayout ReadPartLayout(const Buffer& packed) {
+  PackedColumnHeader header{};
+  std::memcpy(&header, packed.Slice(0, sizeof(header)).data(), sizeof(header));
+  // Each row has at least two bytes.
+  RequireValid(header.error >= 0 && header.row_count <= packed.size() / 2, kSubject, "header");
+  const size_t chunk_count = CountColumnChunks(header.row_count);
+  const Buffer ends = packed.Slice(sizeof(header), chunk_count * sizeof(uint64_t));
+  std::vector<uint64_t> offsets(chunk_count + 1, sizeof(header) + ends.size());
+  std::ranges::copy(ends.AsSpan<std::byte>(),
+                    std::as_writable_bytes(std::span(offsets).subspan(1)).begin());
+  RequireValid(std::ranges::is_sorted(offsets) && offsets.back() <= packed.size(), kSubject,
+               "offset table");
+  return {header, std::move(offsets)};
+}
+
 }  // namespace
+
+ItemInterval GetPartItems(uint64_t item_count, uint32_t index, uint32_t part_count) {
+  return {static_cast<uint32_t>(item_count * index / part_count),
+          static_cast<uint32_t>(item_count * (index + 1) / part_count)};
+}
+
+std::vector<Buffer> SplitPackedColumn(const Buffer& packed) {
+  std::vector<Buffer> parts;
+  for (size_t offset = 0; offset < packed.size();
+       offset += GetPaddedBufferSize(parts.back().size())) {
+    const Buffer rest = packed.Slice(offset, packed.size() - offset);
+    parts.push_back(rest.Slice(0, ReadPartLayout(rest).offsets.back()));
+  }
+  return parts;
+}
 
 Buffer ColumnCodec::Encode(const Column& column, Executor& executor) {
   const PackedColumnHeader header{column.error, column.rows.size() / layout_.row_bytes};
@@ -60,20 +99,12 @@ Buffer ColumnCodec::Encode(const Column& column, Executor& executor) {
 }
 
 ColumnCodec::Column ColumnCodec::Decode(const Buffer& packed, Executor& executor) {
-  constexpr std::string_view kSubject = "a packed column";
-  PackedColumnHeader header{};
-  std::memcpy(&header, packed.Slice(0, sizeof(header)).data(), sizeof(header));
-  // Each row has at least two bytes.
-  RequireValid(header.error >= 0 && header.row_count <= packed.size() / 2, kSubject, "header");
-  const size_t chunk_count = CountColumnChunks(header.row_count);
-  const Buffer ends = packed.Slice(sizeof(header), chunk_count * sizeof(uint64_t));
-  std::vector<uint64_t> offsets(chunk_count + 1, sizeof(header) + ends.size());
-  std::ranges::copy(ends.AsSpan<std::byte>(),
-                    std::as_writable_bytes(std::span(offsets).subspan(1)).begin());
-  RequireValid(std::ranges::is_sorted(offsets) && offsets.back() == packed.size(), kSubject,
-               "offset table");
+  const PartLayout part = ReadPartLayout(packed);
+  const PackedColumnHeader& header = part.header;
+  const std::vector<uint64_t>& offsets = part.offsets;
+  RequireValid(packed.size() <= GetPaddedBufferSize(offsets.back()), kSubject, "size");
   Column column{ReuseColumnStorage(header.row_count * layout_.row_bytes, rows_), header.error};
-  RunParallelFor(executor, chunk_count, [&](size_t chunk) {
+  RunParallelFor(executor, offsets.size() - 1, [&](size_t chunk) {
     DecodeItemChunk(
         layout_,
         packed.AsSpan<std::byte>().subspan(offsets[chunk], offsets[chunk + 1] - offsets[chunk]),
