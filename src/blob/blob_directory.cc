@@ -244,6 +244,7 @@ class BlobDirectory::State {
     collector_.HandleReport(node.identity.name, report);
     if (report.has_remaining_copy_count())
       index_.GetInventory(node.identity.name).is_complete = report.remaining_copy_count() == 0;
+    index_.GetInventory(node.identity.name).is_writing = report.is_writing();
     bool has_stall_ended = false;
     for (const auto& copy : report.added()) {
       const Digest digest = DecodeBlobKey(copy.key());
@@ -282,6 +283,7 @@ class BlobDirectory::State {
       proto::blob::Source* source = location->add_sources();
       source->set_address(holder->identity.address);
       source->set_incarnation(holder->identity.incarnation);
+      source->set_is_writing(index_.GetInventory(holder->identity.name).is_writing);
     }
   }
 

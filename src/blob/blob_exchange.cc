@@ -125,7 +125,7 @@ void BlobExchange::SetSources(const Digest& digest, const std::vector<BlobSource
     do {
       download.source = GetSource(digest, download, download.attempt_count++);
     } while (download.attempt_count < sources.size() &&
-             loop_.GetTime() < backoff_ends_[download.source->address]);
+             loop_.GetTime() < GetBackoffEnd(*download.source));
     download.source_chosen_at = loop_.GetTime();
     RequestChunk(digest, download);
   }
@@ -144,6 +144,10 @@ const BlobSource& BlobExchange::GetSource(const Digest& digest, const Download& 
   return download.sources[(first_index + attempt_index) % download.sources.size()];
 }
 
+TimePoint BlobExchange::GetBackoffEnd(const BlobSource& source) {
+  return source.is_writing ? loop_.GetTime() + kSourceBackoff : backoff_ends_[source.address];
+}
+
 // Runs between two chunks, so a change of source discards nothing. A source's reuse is postponed in
 // proportion to the duration of its last chunk, so the fastest one sends most of a large blob.
 void BlobExchange::ReviewSource(const Digest& digest, Download& download) {
@@ -155,7 +159,7 @@ void BlobExchange::ReviewSource(const Digest& digest, Download& download) {
   for (uint64_t index = download.attempt_count; index < end_index; ++index) {
     const BlobSource& source = GetSource(digest, download, index);
     const TimePoint reuse_time =
-        std::max(download.reuse_times[source.address], backoff_ends_[source.address]);
+        std::max(download.reuse_times[source.address], GetBackoffEnd(source));
     if (reuse_time >= earliest_time) continue;
     earliest_time = reuse_time;
     download.source = source;

@@ -23,8 +23,11 @@ namespace dsgd {
 struct BlobSource {
   Address address;
   uint64_t incarnation = 0;
+  bool is_writing = false;  // As in proto::blob::Source.
 
-  bool operator==(const BlobSource&) const = default;
+  bool operator==(const BlobSource& other) const {
+    return address == other.address && incarnation == other.incarnation;
+  }
 };
 
 // Runs on the event loop and owns Channel::kBlobs.
@@ -102,6 +105,8 @@ class BlobExchange {
                               Executor* executor);
   const BlobSource& GetSource(const Digest& digest, const Download& download,
                               uint64_t attempt_index) const;
+  // Returns the time until which other sources are preferred.
+  TimePoint GetBackoffEnd(const BlobSource& source);
   void ReviewSource(const Digest& digest, Download& download);
   void RequestChunk(const Digest& digest, Download& download);
   void ReceivePacket(const Address& sender, const Packet& packet);

@@ -22,6 +22,7 @@ class BlobIndex {
     std::shared_ptr<DigestSet> digests = std::make_shared<DigestSet>();
     uint64_t first_report_number = 0;  // Copies with a lower one are of an earlier session.
     bool is_complete = false;
+    bool is_writing = false;               // As in proto::blob::Report.
     uint64_t byte_count = 0;               // Of `digests`.
     uint64_t capacity_bytes = UINT64_MAX;  // As in proto::blob::Report.
     DigestSet retained_digests;

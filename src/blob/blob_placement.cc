@@ -1,6 +1,7 @@
 #include "blob/blob_placement.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace dsgd {
 namespace {
@@ -50,21 +51,28 @@ NodeList BlobPlacement::SelectAnyKeepers(NodeList holders) const {
   return SelectSpreadNodes(holders, rule_.copy_count, GetLocation);
 }
 
-const NodeRecord* BlobPlacement::ChooseTarget(const NodeList& holders) {
+const NodeRecord* BlobPlacement::ChooseTarget(
+    const NodeList& holders, const std::function<bool(const NodeRecord&)>& is_busy) {
   const NodeList keepers = SelectKeepers(holders);
   if (IsSufficient(keepers)) return nullptr;
   const CopySpread spread = MeasureCopySpread(keepers, GetLocation);
   CopyOverlap max_overlap = CopyOverlap::kHost;
   if (spread.host_count < rule_.spread.host_count) max_overlap = CopyOverlap::kDomain;
   if (spread.domain_count < rule_.spread.domain_count) max_overlap = CopyOverlap::kNone;
-  const NodeRecord* fallback = nullptr;  // A worker on the host of a keeper, or else a meta node.
+  // A busy worker, or else a worker on the host of a keeper, or else a meta node.
+  const NodeRecord* fallback = nullptr;
+  std::tuple<bool, bool, bool> fallback_rank;
   for (size_t step = 0; step < candidates_.size(); ++step) {
     const NodeRecord* node = candidates_[next_candidate_index_++ % candidates_.size()];
     if (std::ranges::count(holders, node) > 0) continue;
     const CopyOverlap overlap = GetCopyOverlap(keepers, node, GetLocation);
     if (overlap > max_overlap) continue;
-    if (IsWorker(node) && !node->is_draining && overlap < CopyOverlap::kHost) return node;
-    if (fallback == nullptr || (IsWorker(node) && !IsWorker(fallback))) fallback = node;
+    const bool is_suitable = IsWorker(node) && !node->is_draining && overlap < CopyOverlap::kHost;
+    if (is_suitable && !is_busy(*node)) return node;
+    const std::tuple rank(is_suitable, IsWorker(node), !is_busy(*node));
+    if (fallback != nullptr && rank <= fallback_rank) continue;
+    fallback = node;
+    fallback_rank = rank;
   }
   ++next_candidate_index_;  // After a whole turn, the next search would start at the same node.
   return fallback;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -52,8 +53,11 @@ class BlobPlacement {
   // The same, but holders that could not receive a copy may keep theirs.
   NodeList SelectAnyKeepers(NodeList holders) const;
 
-  // Returns a node for one more copy, or null if none would help. Nodes are chosen in turn.
-  const NodeRecord* ChooseTarget(const NodeList& holders);
+  // Returns a node for one more copy, or null if none would help. Nodes are chosen in turn, and
+  // among equally suitable ones a busy node comes last.
+  const NodeRecord* ChooseTarget(
+      const NodeList& holders, const std::function<bool(const NodeRecord&)>& is_busy =
+                                   [](const NodeRecord&) { return false; });
 
  private:
   bool IsCandidate(const NodeRecord& node) const;

@@ -150,10 +150,36 @@ void BlobRepair::CancelReplications(const Digest& digest, BlobEntry& blob) {
   RecordPendingWork(digest, blob);
 }
 
+bool BlobRepair::IsWriting(const NodeRecord& node) const {
+  return index_.GetInventory(node.identity.name).is_writing;
+}
+
+// The workers of one host may share a disk.
+bool BlobRepair::AreMostHostsIdle() const {
+  std::set<uint32_t> hosts;
+  std::set<uint32_t> writing_hosts;
+  for (const auto& [name, node] : membership_.GetNodes()) {
+    if (node.identity.role != NodeRole::kWorker || !node.IsEligible()) continue;
+    const uint32_t host = node.identity.GetHostId();
+    hosts.insert(host);
+    if (IsWriting(node)) writing_hosts.insert(host);
+  }
+  return !writing_hosts.empty() && 2 * writing_hosts.size() < hosts.size();
+}
+
 void BlobRepair::OrderDueJobReplications() {
-  if (loop_.GetTime() < last_write_time_ + kReplicationDelay) return;
-  for (const Digest& digest : index_.TakeDue(job_replications_))
-    OrderReplications(digest, *index_.FindBlob(digest));
+  const bool have_writes_ended = loop_.GetTime() >= last_write_time_ + kReplicationDelay;
+  are_most_hosts_idle_ = AreMostHostsIdle();
+  if (!have_writes_ended && !are_most_hosts_idle_) return;
+  for (const Digest& digest : index_.TakeDue(job_replications_)) {
+    BlobEntry& blob = *index_.FindBlob(digest);
+    const auto is_writing = [this](const ReportedCopy& copy) { return IsWriting(*copy.node); };
+    if (!have_writes_ended && std::ranges::all_of(blob.copies, is_writing)) {
+      job_replications_.Add(digest, blob, loop_.GetTime());
+    } else {
+      OrderReplications(digest, blob);
+    }
+  }
 }
 
 void BlobRepair::OrderDueVersionReplications() {
@@ -241,8 +267,12 @@ bool BlobRepair::AddTargets(BlobEntry& blob, BlobPlacement& placement,
   for (const NodeRecord* target : blob.targets) {
     if (std::ranges::count(ignored_targets, target) == 0) planned.push_back(target);
   }
+  // Any earlier, the first idle nodes would receive all copies.
+  const auto is_busy = [this](const NodeRecord& node) {
+    return are_most_hosts_idle_ && IsWriting(node);
+  };
   for (const size_t limit = GetCopyLimit(blob); CountStayingCopies(planned) < limit;) {
-    const NodeRecord* target = placement.ChooseTarget(planned);
+    const NodeRecord* target = placement.ChooseTarget(planned, is_busy);
     if (target == nullptr) break;
     planned.push_back(target);
     blob.targets.push_back(target);

@@ -67,6 +67,9 @@ class BlobRepair {
   void RecordStall(const NodeRecord& node, const std::set<Digest>& advanced_digests);
 
  private:
+  bool IsWriting(const NodeRecord& node) const;
+  // It is false if no host is writing.
+  bool AreMostHostsIdle() const;
   void OrderReplications(const Digest& digest, BlobEntry& blob);
   bool AddTargets(BlobEntry& blob, BlobPlacement& placement, const NodeList& ignored_targets);
   void RecordPendingWork(const Digest& digest, BlobEntry& blob);
@@ -91,9 +94,10 @@ class BlobRepair {
 
   BlobSchedule version_replications_;
   BlobSchedule job_replications_;
-  // Of the last copy that a job wrote itself, other than a blob's third. Until those end all disks
-  // are busy, and copying would only add to their work. Afterwards it bypasses the slowest disk.
+  // Of the last copy that a job wrote itself, other than a blob's third. While most disks are busy
+  // with those, copying would only add to their work. Afterwards it bypasses the slowest disks.
   TimePoint last_write_time_;
+  bool are_most_hosts_idle_ = false;  // As of the last OrderDueJobReplications.
   TimePoint space_expected_until_;
   DigestSet blobs_without_target_;  // They wait for a node to become eligible.
   DigestSet handover_blobs_;

@@ -15,6 +15,7 @@ namespace {
 
 // All nodes send this many copies to a new leader at once.
 constexpr size_t kFirstPageSize = 64;
+constexpr Duration kWritingCheckInterval = std::chrono::seconds(1);
 
 proto::blob::Report CreateReport(const std::vector<BlobCopy>& copies) {
   proto::blob::Report report;
@@ -58,6 +59,7 @@ class BlobService::State {
                                        for (const Buffer& query : packet.attachments)
                                          AnswerQuery(query);
                                      })});
+    ReportWritingPeriodically();
   }
 
   BlobStore& GetStore() { return store_; }
@@ -140,7 +142,7 @@ class BlobService::State {
     for (const auto& location : orders.locations()) {
       std::vector<BlobSource> sources;
       for (const auto& source : location.sources()) {
-        sources.push_back({source.address(), source.incarnation()});
+        sources.push_back({source.address(), source.incarnation(), source.is_writing()});
       }
       exchange_.SetSources(DecodeBlobKey(location.key()), sources);
     }
@@ -204,7 +206,15 @@ class BlobService::State {
     SendReport(report);
   }
 
-  void SendReport(const proto::blob::Report& report) {
+  // A slow disk may finish no blob for a long time, and a cancelled write is not reported either.
+  void ReportWritingPeriodically() {
+    if (store_.HasPendingWrites() != has_reported_writing_) SendReport({});
+    loop_.PostAfter(kWritingCheckInterval, scope_.Bind([this] { ReportWritingPeriodically(); }));
+  }
+
+  void SendReport(proto::blob::Report report) {
+    has_reported_writing_ = store_.HasPendingWrites();
+    report.set_is_writing(has_reported_writing_);
     link_.Send(Topic::kBlobs, {.header = report.SerializeAsString()});
   }
 
@@ -217,6 +227,7 @@ class BlobService::State {
   std::set<Digest> pending_verifications_;
   Digest next_inventory_digest_;
   size_t remaining_copy_count_ = 0;
+  bool has_reported_writing_ = false;
   CallbackScope scope_;
 };
 

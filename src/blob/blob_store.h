@@ -101,6 +101,7 @@ class BlobStore {
   // Reads the copy in chunks, and from the device: the page cache would hide its damage.
   void Verify(const Digest& digest, std::function<void(bool is_intact)> on_verified);
 
+  bool HasPendingWrites() const { return !pending_writes_.empty(); }
   bool IsLoaded() const { return is_loaded_; }
   // Returns up to `limit` readable copies, in the order of their digests, from `first` on.
   std::vector<BlobCopy> ListCopies(const Digest& first, size_t limit) const;

@@ -63,7 +63,15 @@ ShardSaverContext ReplicaSaver::CreateKnownItemStep(const std::shared_ptr<Segmen
   };
   step.stripe_count = CountKnownItemBlobs(data_);
   step.queued_shard_count = std::make_shared<size_t>();
-  step.has_write_timeout = false;
+  // Skipped blobs would be missing everywhere. Queued ones let the leader bypass a slow disk.
+  uint64_t pair_bytes = data_.item_hashes.size();
+  uint64_t row_count = 0;
+  for (const StripeData& stripe : data_.stripes) {
+    pair_bytes += stripe.training.entries.size() + stripe.untrained.entries.size();
+    row_count += stripe.GetUserCount() + stripe.GetItemCount();
+  }
+  step.has_write_timeout =
+      can_copy_rows_ && pair_bytes <= row_count * GetRowBytes(context_.options);
   return step;
 }
 

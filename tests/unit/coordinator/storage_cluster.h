@@ -19,14 +19,31 @@ namespace dsgd {
 
 // Nodes named "meta-N" are meta nodes. The first of them leads at the start.
 struct StorageCluster {
+  // Runs tasks in any order or, with a `task_duration`, one after another.
+  struct DiskExecutor : Executor {
+    explicit DiskExecutor(SimulatedProcess& process) : loop(process) {}
+
+    void Submit(std::function<void()> task) override {
+      if (task_duration == Duration::zero()) return loop.Submit(std::move(task));
+      idle_at = std::max(idle_at, loop.GetTime()) + task_duration;
+      loop.PostAfter(idle_at - loop.GetTime(), std::move(task));
+    }
+    size_t GetThreadCount() const override { return 1; }
+
+    SimulatedProcess& loop;
+    Duration task_duration{};
+    TimePoint idle_at;
+  };
+
   struct Process {
     Process(StorageCluster& cluster, const NodeIdentity& identity, Disk& disk)
         : loop(cluster.simulator),
           network(cluster.links, loop, identity.address),
           link(identity, {"meta-0", "meta-1", "meta-2"}, loop, network),
-          blobs(loop, network, link, disk, loop) {}
+          blobs(loop, network, link, disk, disk_executor) {}
 
     SimulatedProcess loop;
+    DiskExecutor disk_executor{loop};
     SimulatedNetwork network;
     CoordinatorLink link;
     BlobService blobs;

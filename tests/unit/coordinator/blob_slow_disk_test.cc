@@ -1,0 +1,57 @@
+// A commit in which some disks are far slower than the others.
+#include <gmock/gmock.h>
+
+#include "unit/coordinator/storage_cluster.h"
+
+namespace dsgd {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kWorkerCount = 12;
+constexpr int kShardsPerSegment = 10;
+
+std::string GetWorker(int index) { return fmt::format("worker-{}", index % kWorkerCount); }
+
+// Each worker writes three segments' shards, at 20 ms each unless it is in `task_durations`.
+std::vector<Digest> StoreVersion(StorageCluster& cluster,
+                                 const std::map<int, Duration>& task_durations) {
+  for (int index = 0; index < kWorkerCount; ++index) {
+    cluster.processes.at(GetWorker(index)).disk_executor.task_duration =
+        task_durations.contains(index) ? task_durations.at(index) : 20ms;
+  }
+  std::vector<Digest> digests;
+  for (int shard = 0; shard < kShardsPerSegment * kWorkerCount; ++shard) {
+    digests.push_back(cluster.Store(
+        std::to_string(shard), {GetWorker(shard), GetWorker(shard + 1), GetWorker(shard + 2)}));
+  }
+  return digests;
+}
+
+TEST(BlobSlowDiskTest, ACommitCopiesFromIdleDisksToIdleDisks) {
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    StorageCluster cluster(kWorkerCount, kWorkerCount, seed);
+    // They would need 12 s and 15 s. Two of them share most of their shards.
+    const auto digests = StoreVersion(cluster, {{3, 400ms}, {4, 500ms}, {9, 500ms}});
+    BlobDirectory& blobs = cluster.leader->blobs;
+    const auto reference = blobs.AddReference(digests, /*is_urgent=*/false);
+    EXPECT_TRUE(cluster.simulator.RunUntil([&] { return blobs.AreDurable(digests); }, 4s));
+    for (const Digest& digest : digests)
+      EXPECT_THAT(cluster.ListIntactCopies(digest), testing::SizeIs(testing::Ge(3)));
+  }
+}
+
+TEST(BlobSlowDiskTest, EquallySlowDisksCopyNothing) {
+  StorageCluster cluster(kWorkerCount, kWorkerCount);
+  std::map<int, Duration> task_durations;
+  for (int index = 0; index < kWorkerCount; ++index) task_durations[index] = 20ms + index * 1ms;
+  const auto digests = StoreVersion(cluster, task_durations);
+  BlobDirectory& blobs = cluster.leader->blobs;
+  const auto reference = blobs.AddReference(digests, /*is_urgent=*/false);
+  EXPECT_TRUE(cluster.simulator.RunUntil([&] { return blobs.AreDurable(digests); }, 4s));
+  for (const Digest& digest : digests)
+    EXPECT_THAT(cluster.ListIntactCopies(digest), testing::SizeIs(3));
+}
+
+}  // namespace
+}  // namespace dsgd
