@@ -32,6 +32,13 @@ std::set<Digest> ListBlobs(const Script& script, const std::string& worker) {
   return {std::views::keys(sizes).begin(), std::views::keys(sizes).end()};
 }
 
+// The leader plans each pass in a task, so a delay gives unreferenced blobs the time to be deleted.
+void SetMetaTaskDelay(const Script& script, Duration max_delay) {
+  for (const std::string& name : script.cluster.meta_names) {
+    if (auto* process = script.cluster.FindProcess(name)) process->loop.SetMaxTaskDelay(max_delay);
+  }
+}
+
 // Returns once the owner of segment 2 has a blob of the second job, before the final pass.
 void WaitForEarlyShard(const Script& script) {
   const RunState& state = script.history.state;
@@ -39,8 +46,7 @@ void WaitForEarlyShard(const Script& script) {
                    "the last epoch of the second job");
   const std::string owner = script.ListMembers(2).front();
   const size_t blob_count = ListBlobs(script, owner).size();
-  // The leader plans each pass in a task, so unreferenced blobs have the time to be deleted.
-  script.cluster.FindProcess(script.cluster.GetLeaderName())->loop.SetMaxTaskDelay(20s);
+  SetMetaTaskDelay(script, 20s);
   script.WaitUntil([&] { return ListBlobs(script, owner).size() > blob_count; }, "a shard");
   ASSERT_NE(state.timer(), RunState::COMMIT);
 }
@@ -49,6 +55,7 @@ void WaitForEarlyShard(const Script& script) {
 void ExpectPromptCommit(const Script& script) {
   const Json& status = script.history.jobs.rbegin()->second.final_status;
   script.WaitUntil([&] { return !status.is_null(); }, "the end of the second job");
+  SetMetaTaskDelay(script, script.cluster.scenario.max_task_delay);
   EXPECT_EQ(status.at("state"), "committed");
   EXPECT_EQ(status.at("attempt"), 1);
   EXPECT_LT(status.at("seconds").at("commit"), 15);
@@ -69,9 +76,6 @@ TEST(EarlyShards, SurviveACrashOfTheLeaderAndTheOwner) {
         WaitForEarlyShard(script);
         script.faults.CrashFor(script.ListMembers(2).front(), 60s);
         script.faults.CrashFor(script.cluster.GetLeaderName(), 5s);
-        for (const std::string& name : script.cluster.meta_names) {
-          if (auto* process = script.cluster.FindProcess(name)) process->loop.SetMaxTaskDelay(8s);
-        }
         ExpectPromptCommit(script);
       },
       CreateComparedJobs);
