@@ -73,7 +73,7 @@ struct Holder {
   bool was_owner;
 };
 
-struct Candidate {
+struct StoredCandidate {
   bool IsComplete() const { return holders.size() == dataset.segment_count(); }
 
   Dataset dataset;
@@ -209,7 +209,7 @@ class RestorePlanner {
       has_unlisted_worker_ |= status == nullptr || status->state() == RestoreStatus::BUSY;
       if (status == nullptr) continue;
       for (const proto::job::StoredDataset& stored : status->datasets()) {
-        Candidate& candidate = candidates_[stored.dataset().id()];
+        StoredCandidate& candidate = candidates_[stored.dataset().id()];
         candidate.dataset = stored.dataset();
         for (const proto::job::StoredSegment& segment : stored.segments()) {
           if (needs_warm_start_rows && !segment.has_warm_start_rows()) continue;
@@ -262,7 +262,7 @@ class RestorePlanner {
 
   // Former owners load their segments, and the other segments go to their least loaded holders.
   // Returns nullopt if they lack the memory.
-  std::optional<AttemptStep> StartLoad(const Candidate& candidate) const {
+  std::optional<AttemptStep> StartLoad(const StoredCandidate& candidate) const {
     RunState next = CreateStepState(RestoreOrder::LOAD);
     *next.mutable_dataset() = candidate.dataset;
     RestoreOrder& order = *next.mutable_restore();
@@ -316,8 +316,8 @@ class RestorePlanner {
   const RunState& state_;
   const WorkerView& workers_;
   const Duration step_time_;
-  std::vector<Node> nodes_;                      // The workers that Holder::node indexes.
-  std::map<std::string, Candidate> candidates_;  // By dataset id.
+  std::vector<Node> nodes_;                            // The workers that Holder::node indexes.
+  std::map<std::string, StoredCandidate> candidates_;  // By dataset id.
   bool has_deferring_worker_ = false;
   bool has_unlisted_worker_ = false;
 };
