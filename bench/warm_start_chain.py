@@ -6,13 +6,13 @@ column `day` of dates, its rows are cut into equal days: by `timestamp`, or else
 Night 0 is a cold start, and each later night moves the window by one day. The chain keeps one seed.
 The cold starts have one seed each, since a small market's NDCG depends on it.
 
-Each cell is the ratio of the mean NDCG over the measured nights, and then the lowest night's ratio.
+The table has the ratio of the mean NDCG over the measured nights, its standard error from the
+nights' differences, and the lowest night's ratio.
 """
 
 from __future__ import annotations
 
 import argparse
-import shutil
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
@@ -110,15 +110,14 @@ def run_cold_starts(log: Log, model: Path, nights: list[int], *options: object) 
 
 
 def print_table(warm: pd.DataFrame, cold: pd.DataFrame, new_group: str | None) -> None:
-    print("| | Cold | Warm / cold | Lowest night |\n|---|---|---|---|")
+    print("| | Cold | Warm / cold | Standard error | Lowest night |\n|---|---|---|---|---|")
     for name in cold:
         is_measured = cold[name].notna() & warm[name].reindex(cold.index).notna()
         nights = cold.index[is_measured & ((name != new_group) | (cold.index >= OPENING_NIGHT + 2))]
         values, expected = warm[name][nights], cold[name][nights]
-        ratios = (
-            f"{values.sum() / max(expected.sum(), 1e-12):.3f} | {(values / expected).min():.3f}"
-        )
-        print(f"| {name} | {expected.mean():.4g} | {ratios} |")
+        mean = max(expected.mean(), 1e-12)
+        ratios = (values.mean() / mean, (values - expected).sem() / mean, (values / expected).min())
+        print(f"| {name} | {mean:.4g} |", *(f"{ratio:.3f} |" for ratio in ratios))
 
 
 def main() -> None:
@@ -135,15 +134,16 @@ def main() -> None:
     parser.add_argument("--measured-nights", type=int, nargs="+", help="default: all")
     parser.add_argument("--train-options", default="", help="for every `dsgd train`")
     parser.add_argument("--cold-options", default="", help="for the cold starts")
+    parser.add_argument("--chain-options", default="", help="for the chain, night 0 included")
     arguments = parser.parse_args()
-    cold_options = arguments.cold_options.split()
+    cold_options, chain_options = arguments.cold_options.split(), arguments.chain_options.split()
     with tempfile.TemporaryDirectory() as temporary:
         log = open_log(arguments, Path(temporary))
         warm_model, cold_model = Path(temporary) / "warm", Path(temporary) / "cold"
-        log.train_night(0, warm_model, *cold_options)
-        shutil.copytree(warm_model, cold_model)
+        log.train_night(0, cold_model, *cold_options)
         rotated = run_chain(log, cold_model, 1, "--initialization=random", *cold_options)
-        warm = run_chain(log, warm_model, arguments.nights, "--initialization=perturbed")
+        log.train_night(0, warm_model, *chain_options)
+        warm = run_chain(log, warm_model, arguments.nights, *chain_options)
         nights = arguments.measured_nights or list(warm.index)
         print_table(
             warm, run_cold_starts(log, cold_model, nights, *cold_options), arguments.new_group
