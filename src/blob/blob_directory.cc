@@ -10,7 +10,9 @@
 #include "base/proto.h"
 #include "blob/blob_deletion.h"
 #include "blob/blob_index.h"
+#include "blob/blob_locations.h"
 #include "blob/blob_orders.h"
+#include "blob/blob_references.h"
 #include "blob/blob_repair.h"
 #include "blob/inventory_collector.h"
 #include "protocol/blob_key.h"
@@ -22,12 +24,19 @@ constexpr Duration kTickInterval = std::chrono::milliseconds(200);
 // Four workers hold the other copies of a lost one's shards, and a job waits for the slowest link.
 constexpr double kThrottledReplicationsPerLostNode = 2;
 
-enum class ReferenceKind : uint8_t { kRoutine, kUrgent, kVersion, kCheckpoint };
+// It is false if a blob is unknown.
+template <typename Predicate>
+bool AreAllBlobs(BlobIndex& index, const std::vector<Digest>& digests, const Predicate& predicate) {
+  return std::ranges::all_of(digests, [&](const Digest& digest) {
+    const BlobEntry* blob = index.FindBlob(digest);
+    return blob != nullptr && predicate(*blob);
+  });
+}
 
 }  // namespace
 
-// Applies references, reports and changes of nodes to the index, and passes each affected blob to
-// the repair or the deletion. All blobs are reviewed only when the placement rule changes.
+// Connects the parts to the membership and the clock, and decides when the directory has settled.
+// All blobs are reviewed only when the placement rule changes.
 class BlobDirectory::State {
  public:
   State(EventLoop& loop, MembershipView& membership, ConfirmLeadership confirm_leadership)
@@ -38,20 +47,26 @@ class BlobDirectory::State {
         Topic::kBlobs,
         {.on_node_changed = scope_.Bind([this](const NodeRecord& node) { UpdateNode(node); }),
          .on_packet = scope_.Bind([this](const NodeRecord& node, const Packet& packet) {
-           ApplyReport(node, ParseProto<proto::blob::Report>(packet.header));
+           const auto report = ParseProto<proto::blob::Report>(packet.header);
+           collector_.HandleReport(node.identity.name, report);
+           locations_.ApplyReport(node, report);
+           if (!report.added().empty()) NotifyListeners();
          })});
     loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
   }
 
+  BlobIndex& GetIndex() { return index_; }
+  BlobRepair& GetRepair() { return repair_; }
   BlobDeletion& GetDeletion() { return deletion_; }
-  BlobSpace& GetSpace() { return repair_.GetSpace(); }
+  const BlobReferences& GetReferences() const { return references_; }
+  BlobLocations& GetLocations() { return locations_; }
 
   ReleaseHandle AddReference(std::vector<Digest> digests, ReferenceKind kind) {
-    ChangeReferenceCounts(digests, kind, +1);
+    references_.ChangeCounts(digests, kind, +1);
     ReleaseHandle query = kind == ReferenceKind::kVersion ? nullptr : collector_.AddQuery(digests);
     return MakeReleaseHandle(
         scope_.Bind([this, digests = std::move(digests), kind, query = std::move(query)] {
-          ChangeReferenceCounts(digests, kind, -1);
+          references_.ChangeCounts(digests, kind, -1);
         }));
   }
 
@@ -61,14 +76,6 @@ class BlobDirectory::State {
     for (const Digest& digest : digests)
       index_.GetOrAddBlob(digest).writer_count = static_cast<uint8_t>(writer_count);
     return AddReference(std::move(digests), ReferenceKind::kUrgent);
-  }
-
-  ReleaseHandle AddVersionReference(std::vector<Digest> digests, int64_t committed_at_ms) {
-    for (const Digest& digest : digests) {
-      BlobEntry& blob = index_.GetOrAddBlob(digest);
-      blob.committed_at_ms = std::max(blob.committed_at_ms, committed_at_ms);
-    }
-    return AddReference(std::move(digests), ReferenceKind::kVersion);
   }
 
   ReleaseHandle AddMetaNodeCopy(const Digest& digest) {
@@ -104,105 +111,16 @@ class BlobDirectory::State {
     return MakeReleaseHandle(scope_.Bind([this, id] { listeners_.erase(id); }));
   }
 
-  bool IsDurable(const Digest& digest) {
-    const BlobEntry* blob = index_.FindBlob(digest);
-    return blob != nullptr && repair_.IsDurable(*blob);
-  }
-
-  bool IsStored(const Digest& digest) {
-    const BlobEntry* blob = index_.FindBlob(digest);
-    return IsDurable(digest) ||
-           (blob != nullptr && repair_.GetPlacement().IsSufficient(ListReadableWorkers(*blob)));
-  }
-
-  bool HasExtraCopy(const Digest& digest) {
-    const BlobEntry* blob = index_.FindBlob(digest);
-    return blob != nullptr && repair_.HasExtraCopy(*blob);
-  }
-
-  NodeList ListHolders(const Digest& digest) {
-    const BlobEntry* blob = index_.FindBlob(digest);
-    if (blob == nullptr) return {};
-    NodeList holders = blob->ListHolders();
-    std::erase_if(holders, [](const auto* node) { return !node->is_live; });
-    std::ranges::stable_partition(holders, [](const auto* node) { return node->fault.empty(); });
-    return holders;
-  }
-
-  uint64_t GetBlobSize(const Digest& digest) {
-    const BlobEntry* blob = index_.FindBlob(digest);
-    return blob != nullptr ? blob->size : 0;
-  }
-
   void SetClusterSize(ClusterSize size) {
     if (std::exchange(cluster_size_, size) != size) UpdatePlacement();
   }
 
-  bool IsSettled() const { return is_settled_; }
-  bool HasAllInventories() const { return is_settled_ && collector_.IsComplete(); }
+  bool HasAllInventories() const { return references_.IsSettled() && collector_.IsComplete(); }
   bool AreReferencesLocated() const {
     return is_membership_settled_ && collector_.AreQueriesAnswered();
   }
-  size_t CountUnderReplicatedBlobs() const { return under_replicated_count_; }
-  size_t CountUnderReplicatedVersionShards() const {
-    return is_settled_ ? under_replicated_version_shard_count_ : 0;
-  }
-
-  bool IsRepairing(NodeRole role) const {
-    if (role == NodeRole::kMeta && !repair_.GetPlacement().GetRule().uses_meta_nodes) return false;
-    return !is_settled_ || index_.HasQueuedReviews() || repair_.IsRepairing();
-  }
-
-  bool IsHandingOver(const std::string& node_name) {
-    return !is_settled_ || index_.HasQueuedReviews() ||
-           !index_.GetInventory(node_name).is_complete || repair_.IsHandingOver(node_name);
-  }
-
-  bool HasPendingFirstCopies() const { return repair_.HasPendingFirstCopies(); }
-
-  size_t CountCopies(const std::string& node_name) {
-    return index_.GetInventory(node_name).digests->size();
-  }
-
-  bool HasReferencedCopies(const std::string& node_name) {
-    const BlobIndex::Inventory& inventory = index_.GetInventory(node_name);
-    return !inventory.is_complete ||
-           std::ranges::any_of(*inventory.digests, [this](const Digest& digest) {
-             return index_.FindBlob(digest)->reference_count > 0;
-           });
-  }
-
-  bool HasRetainedCopies(const std::string& node_name) {
-    const auto is_unreferenced = [this](const Digest& digest) {
-      const BlobEntry* blob = index_.FindBlob(digest);
-      return blob == nullptr || blob->reference_count == 0;
-    };
-    const BlobIndex::Inventory& inventory = index_.GetInventory(node_name);
-    return std::ranges::any_of(inventory.retained_digests, is_unreferenced) ||
-           std::ranges::any_of(inventory.adopted_digests, is_unreferenced);
-  }
 
  private:
-  void ChangeReferenceCounts(const std::vector<Digest>& digests, ReferenceKind kind, int change) {
-    for (const Digest& digest : digests) {
-      BlobEntry& blob = index_.GetOrAddBlob(digest);
-      blob.reference_count += change;
-      if (kind == ReferenceKind::kUrgent) blob.urgent_reference_count += change;
-      if (kind == ReferenceKind::kVersion) blob.version_reference_count += change;
-      if (kind == ReferenceKind::kCheckpoint) {
-        blob.checkpoint_reference_count += change;
-        repair_.UpdateCheckpointBlob(digest, blob);
-      }
-      blob.was_referenced = true;
-      blob.was_version_shard |= kind == ReferenceKind::kVersion;
-      blob.deletion_due.reset();
-      // A version's shard leaves the jobs' schedule, which checkpoints can delay indefinitely.
-      if (kind != ReferenceKind::kVersion && change < 0) blob.replication_due.reset();
-      if (blob.urgent_reference_count == 0) blob.writer_count = 0;
-      Review(digest, blob);
-    }
-  }
-
   void UpdateNode(const NodeRecord& node) {
     const std::string& name = node.identity.name;
     index_.AppendSweep(index_.GetInventory(name).digests);
@@ -240,82 +158,6 @@ class BlobDirectory::State {
     NotifyListeners();
   }
 
-  void ApplyReport(const NodeRecord& node, const proto::blob::Report& report) {
-    collector_.HandleReport(node.identity.name, report);
-    if (report.has_remaining_copy_count())
-      index_.GetInventory(node.identity.name).is_complete = report.remaining_copy_count() == 0;
-    index_.GetInventory(node.identity.name).is_writing = report.is_writing();
-    bool has_stall_ended = false;
-    for (const auto& copy : report.added()) {
-      const Digest digest = DecodeBlobKey(copy.key());
-      BlobEntry& blob = index_.AddCopy(node, copy);
-      has_stall_ended |= repair_.RecordCopy(node, digest, blob);
-      Review(digest, blob);
-    }
-    if (report.has_capacity_bytes())
-      index_.GetInventory(node.identity.name).capacity_bytes = report.capacity_bytes();
-    repair_.GetSpace().UpdateRoom(node);
-    if (has_stall_ended) UpdatePlacement();
-    deletion_.RemoveUnneededCopies(node, {report.unusable().begin(), report.unusable().end()},
-                                   /*are_references_known=*/is_settled_);
-    for (const auto& key : report.lost()) {
-      index_.RemoveCopy(node, DecodeBlobKey(key));
-      index_.Review(DecodeBlobKey(key));
-    }
-    for (const auto& key : report.verified()) {
-      BlobEntry* blob = index_.FindBlob(DecodeBlobKey(key));
-      if (blob == nullptr) continue;
-      for (ReportedCopy& copy : blob->copies) {
-        if (copy.node == &node) copy.verified_at = loop_.GetTime();
-      }
-    }
-    for (const auto& copy : report.partial()) {
-      orders_.RecordProgress(node.identity.name, DecodeBlobKey(copy.key()), copy.size());
-    }
-    for (const auto& key : report.locate()) SendLocation(node, DecodeBlobKey(key));
-    if (!report.added().empty()) NotifyListeners();
-  }
-
-  void SendLocation(const NodeRecord& node, const Digest& digest) {
-    proto::blob::Location* location = orders_.GetPendingOrders(node.identity.name).add_locations();
-    EncodeBlobKey(digest, location->mutable_key());
-    for (const NodeRecord* holder : ListHolders(digest)) {
-      proto::blob::Source* source = location->add_sources();
-      source->set_address(holder->identity.address);
-      source->set_incarnation(holder->identity.incarnation);
-      source->set_is_writing(index_.GetInventory(holder->identity.name).is_writing);
-    }
-  }
-
-  // Schedules whatever the blob needs after a change to its references, copies or their nodes. It
-  // may erase `blob`.
-  void Review(const Digest& digest, BlobEntry& blob) {
-    const bool is_referenced = blob.reference_count > 0;
-    under_replicated_count_ -= blob.is_under_replicated;
-    blob.is_under_replicated = is_referenced && !repair_.HasEnoughCopies(blob);
-    under_replicated_count_ += blob.is_under_replicated;
-    under_replicated_version_shard_count_ -= blob.is_under_replicated_version_shard;
-    blob.is_under_replicated_version_shard =
-        blob.is_under_replicated && blob.version_reference_count > 0;
-    under_replicated_version_shard_count_ += blob.is_under_replicated_version_shard;
-    // Other blobs may have copies and references that are not known yet.
-    if (!is_settled_ && !blob.HasJobReference()) return blob.replication_due.reset();
-
-    const BlobPlacement& placement = repair_.GetPlacement(blob);
-    const NodeList keepers =
-        is_referenced ? placement.SelectKeepers(blob.ListHolders()) : NodeList();
-    if (is_referenced && !blob.copies.empty() && !placement.IsSufficient(keepers)) {
-      deletion_.FreeFullWorkers(digest, blob);
-      return repair_.ScheduleReplications(digest, blob, keepers);
-    }
-    repair_.CancelReplications(digest, blob);
-    if (blob.copies.size() > keepers.size()) {
-      deletion_.ScheduleDeletion(digest, blob);
-    } else if (!is_referenced) {
-      index_.EraseBlob(digest);
-    }
-  }
-
   void Tick() {
     loop_.PostAfter(kTickInterval, scope_.Bind([this] { Tick(); }));
     for (const auto& [name, advanced_digests] : orders_.TakeStalledNodes()) {
@@ -332,12 +174,10 @@ class BlobDirectory::State {
       UpdatePlacement();
       index_.StartFullReview();
     }
-    if (!is_settled_ && collector_.IsComplete() && deferral_count_ == 0) {
-      is_settled_ = true;
-      index_.StartFullReview();
-    }
+    if (!references_.IsSettled() && collector_.IsComplete() && deferral_count_ == 0)
+      references_.Settle();
     if (collector_.AreQueriesAnswered()) repair_.OrderDueJobReplications();
-    if (!is_settled_ || !collector_.IsComplete()) return;
+    if (!HasAllInventories()) return;
     repair_.OrderDueVersionReplications();
     deletion_.StartDueDeletions();
   }
@@ -357,16 +197,17 @@ class BlobDirectory::State {
   MembershipView& membership_;
   BlobOrders orders_{loop_, membership_};
   InventoryCollector collector_{membership_};
-  BlobIndex index_{loop_, std::bind_front(&State::Review, this)};
+  BlobIndex index_{
+      loop_, [this](const Digest& digest, BlobEntry& blob) { references_.Review(digest, blob); }};
   BlobRepair repair_{loop_, membership_, index_, orders_};
   BlobDeletion deletion_;
+  BlobReferences references_{index_, repair_, deletion_};
+  BlobLocations locations_{
+      loop_, index_, orders_, repair_, deletion_, references_, [this] { UpdatePlacement(); }};
   ClusterSize cluster_size_;
   bool is_membership_settled_ = false;
   size_t deferral_count_ = 0;
   size_t throttle_count_ = 0;
-  bool is_settled_ = false;
-  size_t under_replicated_count_ = 0;
-  size_t under_replicated_version_shard_count_ = 0;
 
   std::map<uint64_t, std::function<void()>> listeners_;
   uint64_t next_listener_id_ = 0;
@@ -391,7 +232,11 @@ ReleaseHandle BlobDirectory::AddWriterReference(std::vector<Digest> digests, siz
 
 ReleaseHandle BlobDirectory::AddVersionReference(std::vector<Digest> digests,
                                                  int64_t committed_at_ms) {
-  return state_->AddVersionReference(std::move(digests), committed_at_ms);
+  for (const Digest& digest : digests) {
+    BlobEntry& blob = state_->GetIndex().GetOrAddBlob(digest);
+    blob.committed_at_ms = std::max(blob.committed_at_ms, committed_at_ms);
+  }
+  return state_->AddReference(std::move(digests), ReferenceKind::kVersion);
 }
 
 ReleaseHandle BlobDirectory::AddCheckpointReference(std::vector<Digest> digests) {
@@ -399,8 +244,8 @@ ReleaseHandle BlobDirectory::AddCheckpointReference(std::vector<Digest> digests)
 }
 
 bool BlobDirectory::HaveExtraCopies(const std::vector<Digest>& digests) const {
-  return std::ranges::all_of(digests,
-                             [&](const Digest& blob) { return state_->HasExtraCopy(blob); });
+  return AreAllBlobs(state_->GetIndex(), digests,
+                     [&](const BlobEntry& blob) { return state_->GetRepair().HasExtraCopy(blob); });
 }
 
 ReleaseHandle BlobDirectory::ProtectNewBlobs() { return state_->GetDeletion().ProtectNewBlobs(); }
@@ -410,7 +255,7 @@ ReleaseHandle BlobDirectory::AddMetaNodeCopy(const Digest& digest) {
 }
 
 std::vector<std::string> BlobDirectory::ListWarnings() const {
-  const NodeList& workers = state_->GetSpace().ListFilledWorkers();
+  const NodeList& workers = state_->GetRepair().GetSpace().ListFilledWorkers();
   if (workers.empty()) return {};
   return {fmt::format(
       "shards fill {}% of the disk space of {}{}. Further copies go to other workers, if necessary "
@@ -426,11 +271,15 @@ ReleaseHandle BlobDirectory::DeferSettling() { return state_->DeferSettling(); }
 ReleaseHandle BlobDirectory::SuspendDeletion() { return state_->GetDeletion().SuspendDeletion(); }
 
 bool BlobDirectory::AreDurable(const std::vector<Digest>& digests) const {
-  return std::ranges::all_of(digests, [&](const Digest& blob) { return state_->IsDurable(blob); });
+  return AreAllBlobs(state_->GetIndex(), digests,
+                     [&](const BlobEntry& blob) { return state_->GetRepair().IsDurable(blob); });
 }
 
 bool BlobDirectory::AreStored(const std::vector<Digest>& digests) const {
-  return std::ranges::all_of(digests, [&](const Digest& blob) { return state_->IsStored(blob); });
+  BlobRepair& repair = state_->GetRepair();
+  return AreAllBlobs(state_->GetIndex(), digests, [&](const BlobEntry& blob) {
+    return repair.IsDurable(blob) || repair.GetPlacement().IsSufficient(ListReadableWorkers(blob));
+  });
 }
 
 bool BlobDirectory::AreReadable(const std::vector<Digest>& digests) const {
@@ -439,11 +288,12 @@ bool BlobDirectory::AreReadable(const std::vector<Digest>& digests) const {
 }
 
 std::vector<const NodeRecord*> BlobDirectory::ListHolders(const Digest& digest) const {
-  return state_->ListHolders(digest);
+  return state_->GetLocations().ListHolders(digest);
 }
 
 uint64_t BlobDirectory::GetBlobSize(const Digest& digest) const {
-  return state_->GetBlobSize(digest);
+  const BlobEntry* blob = state_->GetIndex().FindBlob(digest);
+  return blob != nullptr ? blob->size : 0;
 }
 
 ReleaseHandle BlobDirectory::AddListener(std::function<void()> listener) {
@@ -452,38 +302,56 @@ ReleaseHandle BlobDirectory::AddListener(std::function<void()> listener) {
 
 void BlobDirectory::SetClusterSize(ClusterSize size) { state_->SetClusterSize(size); }
 
-bool BlobDirectory::IsSettled() const { return state_->IsSettled(); }
+bool BlobDirectory::IsSettled() const { return state_->GetReferences().IsSettled(); }
 
 bool BlobDirectory::HasAllInventories() const { return state_->HasAllInventories(); }
 
 bool BlobDirectory::AreReferencesLocated() const { return state_->AreReferencesLocated(); }
 
 size_t BlobDirectory::CountUnderReplicatedBlobs() const {
-  return state_->CountUnderReplicatedBlobs();
+  return state_->GetReferences().CountUnderReplicatedBlobs();
 }
 
 size_t BlobDirectory::CountUnderReplicatedVersionShards() const {
-  return state_->CountUnderReplicatedVersionShards();
+  return state_->GetReferences().CountUnderReplicatedVersionShards();
 }
 
-bool BlobDirectory::IsRepairing(NodeRole role) const { return state_->IsRepairing(role); }
+bool BlobDirectory::IsRepairing(NodeRole role) const {
+  if (role == NodeRole::kMeta && !state_->GetRepair().GetPlacement().GetRule().uses_meta_nodes)
+    return false;
+  return !IsSettled() || state_->GetIndex().HasQueuedReviews() || state_->GetRepair().IsRepairing();
+}
 
 bool BlobDirectory::IsHandingOver(const std::string& node_name) const {
-  return state_->IsHandingOver(node_name);
+  return !IsSettled() || state_->GetIndex().HasQueuedReviews() ||
+         !state_->GetIndex().GetInventory(node_name).is_complete ||
+         state_->GetRepair().IsHandingOver(node_name);
 }
 
-bool BlobDirectory::HasPendingFirstCopies() const { return state_->HasPendingFirstCopies(); }
+bool BlobDirectory::HasPendingFirstCopies() const {
+  return state_->GetRepair().HasPendingFirstCopies();
+}
 
 size_t BlobDirectory::CountCopies(const std::string& node_name) const {
-  return state_->CountCopies(node_name);
+  return state_->GetIndex().GetInventory(node_name).digests->size();
 }
 
 bool BlobDirectory::HasRetainedCopies(const std::string& node_name) const {
-  return state_->HasRetainedCopies(node_name);
+  const auto is_unreferenced = [this](const Digest& digest) {
+    const BlobEntry* blob = state_->GetIndex().FindBlob(digest);
+    return blob == nullptr || blob->reference_count == 0;
+  };
+  const BlobIndex::Inventory& inventory = state_->GetIndex().GetInventory(node_name);
+  return std::ranges::any_of(inventory.retained_digests, is_unreferenced) ||
+         std::ranges::any_of(inventory.adopted_digests, is_unreferenced);
 }
 
 bool BlobDirectory::HasReferencedCopies(const std::string& node_name) const {
-  return state_->HasReferencedCopies(node_name);
+  const BlobIndex::Inventory& inventory = state_->GetIndex().GetInventory(node_name);
+  return !inventory.is_complete ||
+         std::ranges::any_of(*inventory.digests, [this](const Digest& digest) {
+           return state_->GetIndex().FindBlob(digest)->reference_count > 0;
+         });
 }
 
 }  // namespace dsgd

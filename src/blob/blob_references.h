@@ -1,0 +1,45 @@
+// Counts the references to each blob, and passes a changed blob to the repair or the deletion.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "blob/blob_deletion.h"
+#include "blob/blob_index.h"
+#include "blob/blob_repair.h"
+
+namespace dsgd {
+
+enum class ReferenceKind : uint8_t { kRoutine, kUrgent, kVersion, kCheckpoint };
+
+// The arguments of the constructor outlive it.
+class BlobReferences {
+ public:
+  BlobReferences(BlobIndex& index, BlobRepair& repair, BlobDeletion& deletion)
+      : index_(index), repair_(repair), deletion_(deletion) {}
+
+  void ChangeCounts(const std::vector<Digest>& digests, ReferenceKind kind, int change);
+  // Schedules whatever the blob needs after a change to its references, copies or their nodes. It
+  // may erase `blob`.
+  void Review(const Digest& digest, BlobEntry& blob);
+
+  // Call it once all references and copies are known. Until then, only the blobs of jobs are
+  // repaired.
+  void Settle();
+  // These are as in BlobDirectory.
+  bool IsSettled() const { return is_settled_; }
+  size_t CountUnderReplicatedBlobs() const { return under_replicated_count_; }
+  size_t CountUnderReplicatedVersionShards() const {
+    return is_settled_ ? under_replicated_version_shard_count_ : 0;
+  }
+
+ private:
+  BlobIndex& index_;
+  BlobRepair& repair_;
+  BlobDeletion& deletion_;
+  bool is_settled_ = false;
+  size_t under_replicated_count_ = 0;
+  size_t under_replicated_version_shard_count_ = 0;
+};
+
+}  // namespace dsgd
