@@ -77,6 +77,70 @@ TEST(WorkerShortage, AJobThatFitsWaitsForMissingWorkers) {
       UseMemoryLimit(FindTightMemoryLimit()), /*seed_count=*/2);
 }
 
+void AddSmallJob(Scenario& scenario, int32_t priority) {
+  AddScriptedJob(scenario, "small", priority).options.rank = 1;
+}
+
+TEST(WorkerShortage, AJobThatWaitsForMemoryLetsASmallerOnePass) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        CrashFirstWorkers(script, 6, 3min);
+        script.RunFor(30s);
+        script.SubmitJob(1);
+        script.RunFor(90s);
+        EXPECT_EQ(script.SubmitJob(1).at("state"), "committed");
+        EXPECT_FALSE(script.HasJobEnded());
+        EXPECT_EQ(script.WaitForJob().at("state"), "committed");
+      },
+      [limit_bytes = FindTightMemoryLimit()](Scenario& scenario) {
+        UseMemoryLimit(limit_bytes)(scenario);
+        AddSmallJob(scenario, /*priority=*/-1);
+      },
+      /*seed_count=*/2);
+}
+
+// A job that resumes also holds its checkpoint's rows. The checker notices if they displace a
+// replica.
+TEST(WorkerShortage, AJobIsSuspendedOnlyIfItCanResumeWithAllReplicas) {
+  for (const auto& [worker_count, replica_count] : {std::pair(1, 3), {2, 3}, {3, 1}, {6, 3}}) {
+    SCOPED_TRACE(fmt::format("{} workers, {} replicas", worker_count, replica_count));
+    uint64_t limit_bytes = 1 << 20;
+    const auto change_scenario = [&](Scenario& scenario) {
+      UseMemoryLimit(limit_bytes)(scenario);
+      scenario.worker_count = scenario.domain_count = worker_count;
+      scenario.jobs.front().request.replica_count = replica_count;
+      scenario.jobs.front().request.options.epochs = 3;
+      AddSmallJob(scenario, /*priority=*/1);
+    };
+    std::string waiting_reason;
+    Json status = Json::object();
+    const auto run_script = [&](Script& script) {
+      script.WaitUntil(
+          [&] {
+            return script.history.state.timer() == proto::run::RunState::TRAIN ||
+                   script.HasJobEnded();
+          },
+          "training");
+      script.GetStatus();  // The leader has then applied that state.
+      waiting_reason = script.SubmitJob(1).value("waiting_reason", "");
+      status = script.WaitForJob();
+    };
+    size_t refusal_count = 0;
+    for (; status.value("suspension_count", 0) == 0; limit_bytes += limit_bytes / 4) {
+      ASSERT_LT(limit_bytes, 1 << 30);
+      const SimulationRecord record =
+          RunSimulation({.change_scenario = change_scenario, .run_script = run_script});
+      if (status.value("state", "") != "committed" && refusal_count == 0)
+        continue;  // It does not fit.
+      ASSERT_THAT(record.violations, testing::IsEmpty()) << limit_bytes;
+      EXPECT_EQ(status.at("max_sub_epochs_repeated"), 0);
+      refusal_count +=
+          waiting_reason.find("lack the memory to resume") != std::string::npos ? 1 : 0;
+    }
+    EXPECT_GT(refusal_count, 0);
+  }
+}
+
 TEST(WorkerShortage, AJobThatFitsCommitsWhenWorkersStartOneByOne) {
   const uint64_t limit_bytes = FindTightMemoryLimit();
   for (const Duration interval : {50ms, 20'000ms}) {

@@ -94,7 +94,10 @@ std::string JobQueue::Submit(const JobRequest& request, const std::optional<Erro
     return *job_id;
   }
   if (refusal) throw Error(*refusal);
-  if (queue_.size() >= kMaxUnfinishedJobs) {
+  const size_t preceding_count = std::ranges::count_if(
+      std::views::values(queue_),
+      [&](const Job& other) { return other.request.priority >= request.priority; });
+  if (preceding_count >= kMaxUnfinishedJobs || queue_.size() >= 2 * kMaxUnfinishedJobs) {
     throw Error(ErrorCode::kConflict, "the queue is full: it holds {} jobs", queue_.size());
   }
   last_sequence_ = sequence;
@@ -271,6 +274,12 @@ JobStatus JobQueue::GetStatus(const Job& job) const {
   if (reason.empty())
     reason = FindWaitingReason(context_.membership, status.state == JobState::kCommitting);
   if (reason.empty()) reason = scheduler_.DescribeDelay(job.id);
+  if (reason.empty() && status.submission->queue_position == 1 && run_ &&
+      run_->IsSuspensionRefused()) {
+    reason = fmt::format(
+        "{} is not suspended, since the workers lack the memory to resume it with all its replicas",
+        running_job_->id);
+  }
   if (reason.empty() && running_job_ == nullptr &&
       scheduler_.GetTransferMemoryUse().is_publishing_top_k)
     reason = kTopKWaitingReason;

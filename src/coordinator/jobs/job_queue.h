@@ -20,6 +20,7 @@
 
 namespace dsgd {
 
+// It counts the jobs with at least a request's priority. In all, the queue holds twice as many.
 inline constexpr size_t kMaxUnfinishedJobs = 256;
 
 // State changes in memory when its transaction is queued; see Coordinator. Methods that take a

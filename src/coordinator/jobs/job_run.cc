@@ -22,6 +22,7 @@
 #include "coordinator/run/repair_costs.h"
 #include "coordinator/run/run_commands.h"
 #include "coordinator/run/run_status.h"
+#include "coordinator/run/worker_selection.h"
 #include "coordinator/scheduler/memory_grant.h"
 #include "model/schedule/schedule.h"
 #include "model/shard.h"
@@ -89,6 +90,11 @@ class JobRun::State {
 
   void SetSuspensionRequested(bool is_requested) {
     if (std::exchange(is_suspension_requested_, is_requested) != is_requested) ScheduleAdvance();
+  }
+
+  bool IsSuspensionRefused() const {
+    return is_suspension_requested_ && GetPhase(state_) == RunPhase::kTraining &&
+           !CanResumeWithAllReplicas(*spec_, state_, monitor_);
   }
 
   JobWait GetWait() const {
@@ -165,6 +171,11 @@ class JobRun::State {
     return HoldsMemory(state_) && attempt_->controller.IsIngesting() &&
            (!restoration_reason_.empty() ||
             attempt_->fetched_blobs.HaveVersionShardsChanged(state_));
+  }
+
+  bool ShouldHoldPass(const PassSpec& spec) const {
+    return is_suspension_requested_ && CanCheckpoint(spec) && attempt_->passes.IsUnstarted(spec) &&
+           !IsSuspensionRefused();
   }
 
   // Whether ending the attempt now loses no training.
@@ -453,10 +464,7 @@ class JobRun::State {
       CommitState(CommitPass(state_, spec_->options, attempt_->passes.GetPass()->spec, next->spec,
                              GetInstant().unix_ms),
                   writes, [this, next, is_new] {
-                    if (is_suspension_requested_ && CanCheckpoint(next->spec) &&
-                        attempt_->passes.IsUnstarted(next->spec)) {
-                      return HoldPass(std::move(*next));
-                    }
+                    if (ShouldHoldPass(next->spec)) return HoldPass(std::move(*next));
                     if (is_new && next->spec.solved_side == Side::kItems) {
                       attempt_->cuts.StartPass(state_.placement(), next->spec.index);
                       Broadcast(MakeCutCommand());
@@ -612,6 +620,8 @@ void JobRun::SetVersionShards(VersionShards shards) { state_->SetVersionShards(s
 void JobRun::SetSuspensionRequested(bool is_requested) {
   state_->SetSuspensionRequested(is_requested);
 }
+
+bool JobRun::IsSuspensionRefused() const { return state_->IsSuspensionRefused(); }
 
 JobWait JobRun::GetWait() const { return state_->GetWait(); }
 

@@ -62,6 +62,8 @@ class JobRun {
   // While it is set, the run ends with a suspended_state as soon as that loses no training: at once
   // before its first pass, and otherwise before the next epoch that can be a checkpoint.
   void SetSuspensionRequested(bool is_requested);
+  // Whether it continues despite that request, since it lacks the memory to resume.
+  bool IsSuspensionRefused() const;
 
   bool IsTraining() const;  // Or committing.
   JobWait GetWait() const;

@@ -222,6 +222,21 @@ std::vector<uint64_t> ListReplicaCapacities(const JobRunSpec& spec, const RunSta
   return capacities;
 }
 
+bool CanResumeWithAllReplicas(const JobRunSpec& spec, const RunState& state,
+                              const WorkerView& workers) {
+  RunState resumed = state;
+  resumed.mutable_resumed_checkpoint()->set_pass(state.next_pass());
+  const std::vector<uint64_t> capacities = ListReplicaCapacities(spec, resumed, workers);
+  std::vector<uint64_t> loads(capacities.size());
+  for (const auto& segment : state.placement().segments()) {
+    for (const Member& member : segment.members()) {
+      const uint32_t node = member.node();
+      if (member.stage() == Member::IN_SYNC && ++loads[node] > capacities[node]) return false;
+    }
+  }
+  return true;
+}
+
 bool LacksMemoryForCheckpoint(const JobRunSpec& spec, const RunState& state,
                               const WorkerView& workers) {
   if (workers.CountExpectedWorkers() > 1 || state.summary_json().empty()) return false;

@@ -41,6 +41,10 @@ std::vector<uint64_t> ListReplicaCapacities(const JobRunSpec& spec, const RunSta
 uint64_t EstimateUnusedBytes(const JobRunSpec& spec, const RunState& state,
                              const WorkerView& workers);
 
+// Whether the nodes have the memory for their replicas and for a checkpoint's rows beside them.
+bool CanResumeWithAllReplicas(const JobRunSpec& spec, const RunState& state,
+                              const WorkerView& workers);
+
 // Whether the cluster's only worker lacks the memory for a checkpoint's rows beside its own. With
 // more workers, the room of a further replica holds them.
 bool LacksMemoryForCheckpoint(const JobRunSpec& spec, const RunState& state,

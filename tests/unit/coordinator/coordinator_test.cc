@@ -190,6 +190,9 @@ TEST_F(CoordinatorTest, TheQueueAndTheHistoryAreBounded) {
   for (size_t index = 0; index < kMaxUnfinishedJobs; ++index)
     EXPECT_GT(Submit(MakeRequest("")), newest);
   EXPECT_THAT([&] { Submit(MakeRequest("")); }, testing::ThrowsMessage<Error>(HasSubstr("full")));
+  JobRequest urgent_request = MakeRequest("");
+  urgent_request.priority = 1;
+  EXPECT_GT(Submit(urgent_request), newest);
 }
 
 TEST_F(CoordinatorTest, DeadAndDrainingNodesAreRememberedAcrossLeaders) {
