@@ -12,6 +12,7 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 constexpr const char* kInput = "synthetic:ratings=5000";
+constexpr const char* kLog = "synthetic:users=300,days=4,plays_per_day=3";
 
 Scenario CreateScenario() {
   return {.worker_count = 3,
@@ -21,7 +22,9 @@ Scenario CreateScenario() {
           .max_task_delay = 1ms,
           .max_disk_delay = 1ms,
           .max_etcd_latency = 1ms,
-          .inputs = {{kInput, OpenInputSource({.inputs = {kInput}}, Objective::kRatings, {})}}};
+          .inputs = {{kInput, OpenInputSource({.inputs = {kInput}}, Objective::kRatings, {})},
+                     {kLog, OpenInputSource({.inputs = {kLog}, .time_column = "day"},
+                                            Objective::kPlays, {})}}};
 }
 
 JobRequest CreateRequest(uint64_t seed) {
@@ -84,6 +87,30 @@ TEST_F(FullDiskTest, ADeletionLetsTheWaitingJobCommitUnderANewNumber) {
   EXPECT_EQ(committed["version"], 2);
   EXPECT_EQ(committed["attempt"], 1);
   EXPECT_FALSE(committed.contains("waiting_reason"));
+}
+
+TEST_F(FullDiskTest, StoredSegmentsLeaveRoomForTheVersionAndTheCachedPartitions) {
+  JobRequest request{
+      .model = "m", .input = {.inputs = {kLog}, .time_column = "day"}, .keep_versions = 1};
+  request.options = {.objective = Objective::kPlays, .rank = 32};
+  request.options.epochs = 2;
+  request.options.grid_size = 6;
+  for (auto& [name, node] : cluster.nodes) node.disk.SetCapacity(UINT64_MAX);
+  ASSERT_EQ(RunJobFor(request, 20s)["version"], 2);
+  for (const std::string& name : cluster.worker_names) {
+    SimulatedCluster::Node& node = cluster.nodes.at(name);
+    uint64_t blob_bytes = 0;
+    for (const FileEntry& file : node.process->blob_files.ListFiles()) blob_bytes += file.size;
+    node.disk.SetCapacity(blob_bytes * 23 / 10);
+  }
+  request.warm_start = {.model = "m"};
+  for (const int version : {3, 4}) {
+    const Json status = RunJobFor(request, 20s);
+    EXPECT_EQ(status["version"], version);
+    EXPECT_EQ(status["dataset"]["reused_partition_count"], 4);
+  }
+  for (const std::string& name : cluster.worker_names)
+    EXPECT_EQ(cluster.FindProcess(name)->blob_disk.GetEvictionCount(), 0);
 }
 
 TEST_F(FullDiskTest, ARollbackNeedsNoSpace) {
