@@ -67,6 +67,7 @@ class TrainingOptions(SplitOptions, total=False):
     early_stopping: int
     refit: bool
     validation_user_fraction: float
+    trend_exponent: float
     warm_start: Location
 
 
@@ -176,6 +177,9 @@ class JobStatus(TypedDict):
     max_light_user_pairs: NotRequired[int]
     new_items: NotRequired[SliceMetrics]
     catalog_coverage: NotRequired[float]
+    trend_exponent: NotRequired[float]
+    trend_validations: NotRequired[list[dict[str, Any]]]
+    without_trends: NotRequired[dict[str, Any]]
     dataset: NotRequired[dict[str, Any]]
     checks: NotRequired[list[GateCheck]]
     candidate: NotRequired[Candidate]

@@ -160,9 +160,10 @@ bool PrintJobStatus(const Json& status, const Output& output) {
   const auto add_line = [&](std::string_view label, const Json& value) {
     if (!value.empty()) text += fmt::format("{:17} {}\n", label, FormatValue(value));
   };
-  for (const char* key : {"job_id", "state", "waiting_reason", "model", "version", "output",
-                          "digest", "rating_count", "grid_size", "epochs_committed", "best_epoch",
-                          "validation", "catalog_coverage", "comparison", "seconds"}) {
+  for (const char* key :
+       {"job_id", "state", "waiting_reason", "model", "version", "output", "digest", "rating_count",
+        "grid_size", "epochs_committed", "best_epoch", "trend_exponent", "validation",
+        "catalog_coverage", "comparison", "seconds"}) {
     add_line(key, status.value(key, Json()));
   }
   for (const char* key : {"priority", "queue_position", "suspension_count"}) {

@@ -28,6 +28,7 @@ FactorRow SolveUser(const FactorSource& model, const ModelInfo& info,
   LeastSquares problem(info.rank + (traits.has_biases ? 1 : 0));
   double weight_sum = 0;
   for (auto& [item, value] : observations) {
+    for (float& feature : item.features) feature /= item.trend_scale;
     if (traits.has_biases) item.features.push_back(1);
     const auto [target, weight] = objective.GetFoldInTerm(weights, value);
     problem.AddObservation(item.features, target - info.global_bias - item.bias, weight);

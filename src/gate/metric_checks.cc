@@ -132,7 +132,8 @@ GateCheck CheckNewestRows(const QualityGate& gate, const DatasetSummary& dataset
   // How much a job gains from the other users depends on the log, so the version's gain is used.
   const char* name = GetGatedMetricName(gate.options.objective);
   double share = kDefaultExpectedShare;
-  if (const TrainingProgress& metrics = previous.metrics; metrics.previous_version_ndcg) {
+  if (const TrainingProgress metrics = previous.metrics.RemoveTrends();
+      metrics.previous_version_ndcg) {
     share = std::min(1.0, *metrics.previous_version_ndcg /
                               std::max(metrics.validation.at(name), kMinReferenceMetric));
   }
@@ -177,6 +178,20 @@ GateCheck CheckRefit(const QualityGate& gate, double validated_value, double val
       fmt::format("the refitted model has {} {:.6g} on the held-out pairs, which it trained on, "
                   "and the model before it had {:.6g}; check the newest rows of the input",
                   GetGatedMetricName(objective), value, validated_value));
+}
+
+// The other checks compare models without their trends, since the exponent may change every night.
+GateCheck CheckTrend(const QualityGate& gate, double exponent, double value,
+                     double value_without_trends, uint64_t user_count) {
+  const Objective objective = gate.options.objective;
+  const double noise = BoundMetricNoise(objective, value_without_trends, user_count);
+  return DecideCheck(
+      {.name = "trend",
+       .threshold = std::max(*gate.limits.max_regression, std::min(noise, kMaxMetricDrop))},
+      ComputeRelativeLoss(objective, value, value_without_trends),
+      fmt::format("{} is {:.6g} at trend_exponent {}, and {:.6g} at 0; omit --trend-exponent to "
+                  "let the job choose it",
+                  GetGatedMetricName(objective), value, exponent, value_without_trends));
 }
 
 GateCheck CheckThreshold(const QualityGate& gate, double value) {
@@ -241,7 +256,11 @@ void AddMetricChecks(const QualityGate& gate, const DatasetSummary& dataset,
   if (has_compared_ratings) user_count = comparison->user_count;
   if (gate.limits.max_regression) {
     checks.push_back(CheckRegression(gate, dataset, comparison));
-    checks.push_back(CheckMetricDrop(gate, value, user_count));
+    const double value_without_trends = progress.RemoveTrends().validation.at(name);
+    checks.push_back(CheckMetricDrop(gate, value_without_trends, user_count));
+    if (progress.trend_exponent > 0)
+      checks.push_back(
+          CheckTrend(gate, *progress.trend_exponent, value, value_without_trends, user_count));
     if (dataset.holdout_user_fraction > 0)
       checks.push_back(CheckNewestRows(gate, dataset, comparison));
     if (has_compared_ratings) checks.push_back(CheckRatingScale(gate, *comparison));

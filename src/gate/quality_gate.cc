@@ -34,7 +34,7 @@ std::vector<GateCheck> QualityGate::CheckModel(
     const std::optional<ModelComparison>& comparison) const {
   std::vector<GateCheck> checks = CheckDataset(dataset);
   AddMetricChecks(*this, dataset, progress, comparison, checks);
-  AddGroupMetricChecks(*this, progress, checks);
+  AddGroupMetricChecks(*this, progress.RemoveTrends(), checks);
   return checks;
 }
 

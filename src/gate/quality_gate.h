@@ -64,7 +64,8 @@ struct QualityGate {
   QualityLimits limits;
   TrainingOptions options;  // The job's.
   std::optional<PreviousVersion> previous;
-  // With max_regression: the metrics of the newest versions that have the job's ValidationMethod.
+  // With max_regression: the metrics of the newest versions that have the job's ValidationMethod,
+  // without trends.
   std::vector<double> recent_metrics;
   GroupBaselines group_baselines;  // Of the same versions.
   TimeWindow window;               // The job's.

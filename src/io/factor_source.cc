@@ -15,8 +15,8 @@ bool HasSameFactors(const ShardHeader& header, const Buffer& rows, bool is_half_
                     const FactorBatch& batch) {
   std::vector<float> features(batch.features.size());
   std::vector<float> biases(batch.size());
-  Shard{.header = header, .users = {.rows = rows}, .has_half_precision_rows = is_half_precision}
-      .ReadFactors(Side::kUsers, 0, features, biases);
+  Shard{.header = header, .items = {.rows = rows}, .has_half_precision_rows = is_half_precision}
+      .ReadFactors(Side::kItems, 0, features, biases);
   return std::memcmp(features.data(), batch.features.data(), batch.features.size_bytes()) == 0 &&
          std::memcmp(biases.data(), batch.biases.data(), batch.biases.size_bytes()) == 0;
 }
@@ -28,8 +28,9 @@ void RebuildTable(const FactorSource& source, const ShardHeader& header, Side si
   source.ScanPart(side, header.stripe, {}, [&](const FactorBatch& batch) {
     if (check_cancellation) check_cancellation();
     for (size_t row = 0; row < batch.size(); ++row) builder.AppendId(side, batch.GetId(row));
-    const Buffer encoded = (is_half_precision ? EncodeHalfPrecisionFactors : EncodeFactors)(
-        header, batch.features, batch.biases);
+    const Buffer encoded =
+        is_half_precision ? EncodeHalfPrecisionFactors(header, batch.features, batch.biases)
+                          : EncodeFactors(header, batch.features, batch.biases, batch.trend_scales);
     if (!HasChecksum(source.GetMetadata())) VerifyQuantization(source.GetMetadata(), batch);
     shard.summary[static_cast<size_t>(side)].AddRows(batch);
     shard.is_exact = shard.is_exact && HasSameFactors(header, encoded, is_half_precision, batch);
@@ -54,6 +55,12 @@ RebuiltShard RebuildShardInFormat(const FactorSource& source, uint32_t stripe,
 
 }  // namespace
 
+float* FactorBatch::CopyTrainedFactors(size_t row, float* output) const {
+  const float inverse_scale = 1 / GetTrendScale(row);
+  for (const float feature : GetFeatures(row)) *output++ = feature * inverse_scale;
+  return output;
+}
+
 void PartSummary::AddRows(const FactorBatch& batch) {
   row_count += batch.size();
   for (size_t row = 0; row < batch.size(); ++row) {
@@ -69,10 +76,19 @@ void PartSummary::AddIds(const IdColumn& ids) {
   for (size_t row = 0; row < ids.size(); ++row) hash = ids[row].ComputeHash(HashCounter(hash, 0));
 }
 
+void PartSummary::AddTrendScales(std::span<const float> scales) {
+  for (const float scale : scales) hash = HashCounter(hash, std::bit_cast<uint32_t>(scale));
+}
+
 ModelInfo ModelInfo::Parse(const Json& metadata) {
   const auto options = metadata.at("options").get<TrainingOptions>();
-  return {metadata.at("digest"),      options.seed,          options.objective, options.rank,
-          metadata.at("global_bias"), metadata.at("dataset")};
+  return {metadata.at("digest"),
+          options.seed,
+          options.objective,
+          options.rank,
+          metadata.at("global_bias"),
+          metadata.at("dataset"),
+          metadata.value("trend_exponent", 0.0)};
 }
 
 void FactorSource::SetMetadata(const Json& metadata) {
@@ -97,7 +113,8 @@ std::map<IdView, FactorRow> FindRows(const FactorSource& source, Side side,
       if (const auto id = ids.find(batch.GetId(row)); id != ids.end()) {
         const auto features = batch.GetFeatures(row);
         const std::lock_guard lock(mutex);
-        rows[*id] = {{features.begin(), features.end()}, batch.biases[row]};
+        rows[*id] = {
+            {features.begin(), features.end()}, batch.biases[row], batch.GetTrendScale(row)};
       }
     }
   };

@@ -29,17 +29,23 @@ struct FactorBatch {
   std::span<const float> GetFeatures(size_t row) const {
     return features.subspan(row * GetRank(), GetRank());
   }
+  float GetTrendScale(size_t row) const { return trend_scales.empty() ? 1 : trend_scales[row]; }
+  // Writes the features without the trend, and returns the end of the output.
+  float* CopyTrainedFactors(size_t row, float* output) const;
 
   const IdColumn* ids = nullptr;
   size_t first_id = 0;
   std::span<const float> features;  // `rank` values per row.
   std::span<const float> biases;
+  // A row's trained factors are its features divided by this. It may be empty if all are 1.
+  std::span<const float> trend_scales;
 };
 
 // The number and a hash of a part's rows, in order. It does not depend on the batches' sizes.
 struct PartSummary {
   void AddRows(const FactorBatch& batch);
-  void AddIds(const IdColumn& ids);  // For a summary that omits the factors.
+  void AddIds(const IdColumn& ids);                    // For a summary that omits the factors.
+  void AddTrendScales(std::span<const float> scales);  // For one that has nothing else.
 
   uint64_t row_count = 0;
   uint64_t hash = 0;
@@ -50,6 +56,7 @@ using PartSummaries = std::array<PartSummary, 2>;  // By Side.
 struct FactorRow {
   std::vector<float> features;
   float bias = 0;
+  float trend_scale = 1;  // As in FactorBatch.
 };
 
 // What readers and writers of parts need from model.json.
@@ -59,6 +66,7 @@ struct ModelInfo {
   IdType GetIdType(Side side) const {
     return side == Side::kUsers ? dataset.user_id_type : dataset.item_id_type;
   }
+  bool HasTrendScales(Side side) const { return side == Side::kItems && trend_exponent > 0; }
 
   std::string digest;
   uint64_t seed = 0;
@@ -66,6 +74,7 @@ struct ModelInfo {
   uint32_t rank = 0;
   double global_bias = 0;
   DatasetSummary dataset;
+  double trend_exponent = 0;
 };
 
 using BatchVisitor = std::function<void(const FactorBatch&)>;

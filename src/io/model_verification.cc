@@ -102,8 +102,9 @@ void VerifyStripes(const Json& metadata, std::span<const PartSummaries> stripes)
 // of its exponent is usually evident. RebuildShard checks half-precision rows.
 void VerifyQuantization(const Json& metadata, const FactorBatch& batch) {
   if (HasHalfPrecisionRows(metadata)) return;
-  const float factor_scale = std::sqrt(metadata.at("value_scale").get<float>());
+  const float model_scale = std::sqrt(metadata.at("value_scale").get<float>());
   for (size_t row = 0; row < batch.size(); ++row) {
+    const float factor_scale = model_scale * batch.GetTrendScale(row);
     const auto [min_value, max_value] = std::ranges::minmax(batch.GetFeatures(row));
     const float magnitude = std::max(-min_value, max_value) / factor_scale;
     if (magnitude == 0) continue;

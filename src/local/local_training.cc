@@ -12,6 +12,7 @@
 #include "model/schedule/schedule.h"
 #include "model/schedule/warm_start.h"
 #include "model/shard.h"
+#include "model/trends/exponent_choice.h"
 #include "net/asio_event_loop.h"
 
 namespace dsgd {
@@ -85,6 +86,7 @@ LocalModel RunLocalTraining(const LocalTrainingSpec& spec, Executor& executor, J
   const TrainingOptions& options = spec.options;
   ValidateOptions(options);
   ValidateInputOptions(spec.input);
+  CheckTrendExponent(options, spec.input.until || spec.input.validation_after);
   const TimePoint start_time = std::chrono::steady_clock::now();
   const std::shared_ptr<const SegmentData> segment = IngestSegment(spec, executor);
   const TimePoint ingest_end_time = std::chrono::steady_clock::now();

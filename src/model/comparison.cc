@@ -11,12 +11,12 @@
 #include "model/held_out_users.h"
 #include "model/objectives/objective.h"
 #include "model/ranking.h"
-#include "model/ranking_bounds.h"
 #include "model/rows/row_scorer.h"
 #include "model/sampled_users.h"
 #include "model/schedule/statistics.h"
 #include "model/shard.h"
 #include "model/training.pb.h"
+#include "model/validation/column_ranker.h"
 
 namespace dsgd {
 namespace {
@@ -77,13 +77,11 @@ void SetScoredUsers(const TrainingOptions& options, const DatasetSummary& summar
   const schema::Statistics& previous = statistics.previous_model();
   const RowLayout previous_layout(state.previous_rank());
   *state.mutable_slots() = previous.sampled_rows().slots();
-  if (IsComparedByRanking(options)) {
-    *state.mutable_users() = PlanRanking(RowLayout(options.rank), summary, statistics);
-    *state.mutable_previous_users() = PlanRanking(previous_layout, summary, previous);
-  } else {
-    *state.mutable_previous_users() = EncodeSampledUsers(previous_layout, summary, previous);
-    *state.mutable_users() = EncodeSampledUsers(RowLayout(options.rank), summary, statistics);
-  }
+  *state.mutable_previous_users() = EncodeSampledUsers(previous_layout, summary, previous);
+  *state.mutable_users() = EncodeSampledUsers(RowLayout(options.rank), summary, statistics);
+  state.mutable_users()->set_ranks_only_compared_pairs(state.uses_compared_pairs());
+  for (schema::SampledUsers* users : {state.mutable_users(), state.mutable_previous_users()})
+    users->add_trend_exponents(0);
 }
 
 void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
@@ -101,15 +99,22 @@ void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
   if (IsComparedByRanking(options)) {
     const Relevance relevance =
         state.uses_compared_pairs() ? Relevance::kComparedPairs : Relevance::kAllItems;
-    const std::vector<RankingHits> hits = ListHits(statistics.ranking(), relevance);
-    const std::vector<RankingHits> previous_hits = ListHits(previous.ranking(), relevance);
+    const std::vector<RankingHits> hits = ListHits(state.users(), statistics, relevance);
+    std::vector<RankingHits> previous_hits = ListHits(state.previous_users(), previous, relevance);
+    const auto validation_hits = ListHits(state.users(), statistics, Relevance::kAllItems);
+    auto previous_validation_hits =
+        ListHits(state.previous_users(), previous, Relevance::kAllItems);
     for (size_t user = 0; user < hits.size(); ++user) {
-      add_user(hits[user].ComputeNdcg(kNdcgCutoff), previous_hits.at(user).ComputeNdcg(kNdcgCutoff),
+      state.set_known_pair_count(state.known_pair_count() + previous_hits[user].relevant_count);
+      // A validation item that the previous model lacks is one that it fails to recommend.
+      if (!state.uses_compared_pairs())
+        previous_hits[user].relevant_count = hits[user].relevant_count;
+      add_user(hits[user].ComputeNdcg(kNdcgCutoff), previous_hits[user].ComputeNdcg(kNdcgCutoff),
                hits[user].relevant_count > 0 ? 1 : 0);
-    }
-    for (const RankingHits& user : ListHits(previous.ranking(), Relevance::kAllItems)) {
-      if (user.relevant_count > 0)
-        AddUser(user.ComputeNdcg(kNdcgCutoff), 1, *state.mutable_previous_validation());
+      RankingHits& validation = previous_validation_hits[user];
+      validation.relevant_count = validation_hits[user].relevant_count;
+      if (validation.relevant_count > 0)
+        AddUser(validation.ComputeNdcg(kNdcgCutoff), 1, *state.mutable_previous_validation());
     }
     return;
   }
@@ -155,10 +160,9 @@ std::vector<SampledPair> JoinPairs(const StripeData& stripe, bool uses_compared_
 
 // Returns the stripe as the trained model ranks it: without the items whose count is 0.
 StripeData CreateRankedStripe(StripeData stripe, std::vector<SampledPair> pairs,
-                              const Shard& previous, bool uses_compared_pairs) {
+                              std::span<const uint32_t> previous_rows, bool uses_compared_pairs) {
   stripe.sampled_pairs = Buffer::FromVector(std::move(pairs));
   if (!uses_compared_pairs) return CreateValidatedStripe(std::move(stripe));
-  const std::vector<uint32_t> previous_rows = MatchItems(stripe, previous);
   stripe.item_rating_counts.MakeUnique();
   for (size_t item = 0; uint64_t& count : stripe.item_rating_counts.AsMutableSpan<uint64_t>()) {
     if (previous_rows[item++] == kNoRow) count = 0;
@@ -166,23 +170,19 @@ StripeData CreateRankedStripe(StripeData stripe, std::vector<SampledPair> pairs,
   return stripe;
 }
 
-// Returns the stripe's home column and `pairs`, reduced to the items of `previous`.
+// Returns the stripe's home column and `pairs`, reduced to the items of `previous`. `rows` are from
+// MatchItems.
 StripeData SelectKnownItems(const StripeData& stripe, std::span<const SampledPair> pairs,
-                            const Shard& previous) {
-  const std::vector<uint32_t> rows = MatchItems(stripe, previous);
-  std::vector<uint64_t> counts;
-  for (size_t item = 0; item < rows.size(); ++item) {
-    if (rows[item] != kNoRow) counts.push_back(stripe.item_rating_counts.AsSpan<uint64_t>()[item]);
-  }
+                            const Shard& previous, std::span<const uint32_t> rows) {
   std::vector<SampledPair> known_pairs;
   for (SampledPair pair : pairs) {
     pair.item = rows[pair.item];
     if (pair.item != kNoRow) known_pairs.push_back(pair);
   }
-  return {.index = stripe.index,
-          .item_ids = previous.items.ids.Encode(),
-          .item_rating_counts = Buffer::FromVector(std::move(counts)),
-          .sampled_pairs = Buffer::FromVector(std::move(known_pairs))};
+  return {
+      .index = stripe.index,
+      .item_rating_counts = Buffer::FromVector(std::vector<uint64_t>(previous.items.ids.size(), 1)),
+      .sampled_pairs = Buffer::FromVector(std::move(known_pairs))};
 }
 
 schema::Comparison ParseState(const PassSpec& spec) {
@@ -205,10 +205,10 @@ class ComparisonPass final : public Pass {
         state_(ParseState(spec)),
         layout_(options.rank),
         previous_layout_(state_.previous_rank()),
-        user_rows_(DecodeSampledUsers(layout_, state_.users())),
-        previous_user_rows_(DecodeSampledUsers(previous_layout_, state_.previous_users())),
-        ranker_(layout_, state_.users(), summary.item_id_type),
-        previous_ranker_(previous_layout_, state_.previous_users(), summary.item_id_type) {}
+        user_rows_(DecodeRatingUsers(layout_, state_.users())),
+        previous_user_rows_(DecodeRatingUsers(previous_layout_, state_.previous_users())),
+        ranker_(layout_, state_.users()),
+        previous_ranker_(previous_layout_, state_.previous_users()) {}
 
   void BeginStripe(const StripeData& /*stripe*/, StripeRows& rows) const override {
     JoinUserRows(layout_, rows);
@@ -232,23 +232,26 @@ class ComparisonPass final : public Pass {
                     std::string& statistics) const override {
     schema::Statistics result;
     if (state_.slots().empty()) {
-      CollectUsers(stripe, rows, DecodePreviousRows(stripe), result);
+      CollectUsers(stripe, rows, DecodePreviousShard(stripe.previous_user_shard), result);
     } else if (!IsComparedByRanking(options_)) {
-      SumErrors(stripe, rows, DecodePreviousRows(stripe), result);
+      SumErrors(stripe, rows, DecodePreviousShard(stripe.previous_item_shard), result);
     }
     statistics = result.SerializeAsString();
   }
 
   std::string RankStripe(const StripeData& stripe, const Buffer& item_rows) const override {
     schema::Statistics result;
-    RankItems(stripe, item_rows, DecodePreviousRows(stripe), result);
+    RankItems(stripe, item_rows, DecodePreviousShard(stripe.previous_item_shard), result);
     return result.SerializeAsString();
   }
 
  private:
-  Shard DecodePreviousRows(const StripeData& stripe) const {
-    Shard previous = Shard::Decode(stripe.previous_item_shard);
-    previous.users = Shard::Decode(stripe.previous_user_shard).users;
+  Buffer DecodeRatingUsers(const RowLayout& layout, const schema::SampledUsers& users) const {
+    return IsComparedByRanking(options_) ? Buffer() : DecodeSampledUsers(layout, users);
+  }
+
+  Shard DecodePreviousShard(const Buffer& encoded) const {
+    Shard previous = Shard::Decode(encoded);
     if (previous.header.rank != state_.previous_rank()) {
       throw Error(ErrorCode::kCorruption, "a shard of the previous model has rank {}, expected {}",
                   previous.header.rank, state_.previous_rank());
@@ -270,14 +273,6 @@ class ComparisonPass final : public Pass {
                     previous_result);
       AddSampledRow(slot, GetValidatedRow(layout_, stripe, rows, user), result);
     }
-    if (summary_.sampled_user_count == 0) return;
-    const std::vector<SampledPair> pairs = JoinPairs(stripe, state_.uses_compared_pairs());
-    AddPopularItems(previous_layout_, summary_.grid_size, summary_.sampled_user_count,
-                    SelectKnownItems(stripe, pairs, previous), previous.items.rows,
-                    previous_result);
-    AddPopularItems(layout_, summary_.grid_size, summary_.sampled_user_count,
-                    CreateRankedStripe(stripe, pairs, previous, state_.uses_compared_pairs()),
-                    rows.items, result);
   }
 
   // Returns the pairs of the scored users, with the user's index among those as their slot.
@@ -296,18 +291,12 @@ class ComparisonPass final : public Pass {
                  schema::Statistics& result) const {
     const std::vector<SampledPair> pairs =
         ListScoredPairs(JoinPairs(stripe, state_.uses_compared_pairs()));
-    const StripeData ranked =
-        CreateRankedStripe(stripe, pairs, previous, state_.uses_compared_pairs());
-    *result.mutable_ranking() =
-        ranker_.RankColumn(ranked, item_rows, ranked.item_rating_counts.AsSpan<uint64_t>());
-    schema::Ranking& ranking = *result.mutable_previous_model()->mutable_ranking();
-    ranking =
-        previous_ranker_.RankColumn(SelectKnownItems(stripe, pairs, previous), previous.items.rows);
-    const auto& counts =
-        state_.uses_compared_pairs() ? ranking.compared_counts() : ranking.relevant_counts();
-    result.mutable_user_pair_counts()->Assign(counts.begin(), counts.end());
-    // A validation item that the previous model lacks is one that it fails to recommend.
-    *ranking.mutable_relevant_counts() = result.ranking().relevant_counts();
+    const std::vector<uint32_t> previous_rows = MatchItems(stripe, previous);
+    ranker_.RankColumn(
+        CreateRankedStripe(stripe, pairs, previous_rows, state_.uses_compared_pairs()), item_rows,
+        result);
+    previous_ranker_.RankColumn(SelectKnownItems(stripe, pairs, previous, previous_rows),
+                                previous.items.rows, *result.mutable_previous_model());
   }
 
   void SumErrors(const StripeData& stripe, const StripeRows& rows, const Shard& previous,
@@ -344,8 +333,8 @@ class ComparisonPass final : public Pass {
   const RowLayout previous_layout_;
   const Buffer user_rows_;
   const Buffer previous_user_rows_;
-  mutable ScoreRanker ranker_;
-  mutable ScoreRanker previous_ranker_;
+  mutable ColumnRanker ranker_;
+  mutable ColumnRanker previous_ranker_;
 };
 
 }  // namespace
@@ -374,6 +363,9 @@ PassSpec ContinueComparison(const TrainingOptions& options, const DatasetSummary
   const auto merged = ParseProto<schema::Statistics>(statistics);
   if (state.slots().empty()) {
     SetScoredUsers(options, summary, merged, state);
+  } else if (IsComparedByRanking(options) && !state.users().has_scored_pairs()) {
+    SetScoredPairs(merged, *state.mutable_users());
+    SetScoredPairs(merged.previous_model(), *state.mutable_previous_users());
   } else {
     AddScores(options, summary, merged, state);
     state.clear_slots();

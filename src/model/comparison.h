@@ -2,10 +2,10 @@
 // of training and the final pass. They change no row. journal/design/quality-gate.md has the
 // design.
 //
-// The first pass collects the rows of the sampled users, and the second scores them against the
-// home columns. So the previous model may have any rank and grid size. Users that it lacks are left
-// out, and for ratings so are items that it lacks. A pair that either model trained on is neither
-// scored nor ranked.
+// The first pass collects the rows of the sampled users, and the later ones score them against the
+// home columns, without trends. So the previous model may have any rank and grid size. Users that
+// it lacks are left out, and for ratings so are items that it lacks. A pair that either model
+// trained on is neither scored nor ranked.
 //
 // The items of a sampled holdout have learned the held-out rows' days from other users. So two such
 // models are scored on the compared pairs instead (ingest/shuffle/holdout_sample.h), which are of

@@ -22,6 +22,14 @@ void ReadOptional(const Json& json, const char* key, std::optional<Value>& value
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochMetrics, epoch, training_loss, validation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrendValidation, exponent, validation)
+
+TrainingProgress TrainingProgress::RemoveTrends() const {
+  TrainingProgress progress = *this;
+  if (!trend_validations.empty()) progress.validation = trend_validations.front().validation;
+  if (report_without_trends) progress.report = *report_without_trends;
+  return progress;
+}
 
 void to_json(Json& json, const TrainingProgress& progress) {
   json = {{"epochs_planned", progress.epochs_planned},
@@ -38,6 +46,9 @@ void to_json(Json& json, const TrainingProgress& progress) {
   WriteOptional(json, "refit_validation", progress.refit_validation);
   WriteOptional(json, "previous_version_ndcg_at_10", progress.previous_version_ndcg);
   WriteOptional(json, "popularity", progress.popularity);
+  WriteOptional(json, "trend_exponent", progress.trend_exponent);
+  if (!progress.trend_validations.empty()) json["trend_validations"] = progress.trend_validations;
+  WriteOptional(json, "without_trends", progress.report_without_trends);
   json.update(progress.report);
 }
 
@@ -55,6 +66,9 @@ void from_json(const Json& json, TrainingProgress& progress) {
   ReadOptional(json, "refit_validation", progress.refit_validation);
   ReadOptional(json, "previous_version_ndcg_at_10", progress.previous_version_ndcg);
   ReadOptional(json, "popularity", progress.popularity);
+  ReadOptional(json, "trend_exponent", progress.trend_exponent);
+  progress.trend_validations = json.value("trend_validations", std::vector<TrendValidation>());
+  ReadOptional(json, "without_trends", progress.report_without_trends);
   json.get_to(progress.report);
 }
 
@@ -68,6 +82,8 @@ void to_json(Json& json, const ModelMetadata& metadata) {
           {"dataset", metadata.dataset},
           {"metrics", metadata.metrics},
           {"fold_in", metadata.fold_in}};
+  if (metadata.options.objective == Objective::kPlays)
+    json["trend_exponent"] = metadata.metrics.trend_exponent.value_or(0);
   if (!metadata.mean_item.empty()) json["mean_item"] = metadata.mean_item;
   WriteOptional(json, "item_affinity", metadata.item_affinity);
   WriteOptional(json, "warm_start_share", metadata.warm_start_share);

@@ -20,7 +20,15 @@ struct EpochMetrics {
   Metrics validation;
 };
 
+struct TrendValidation {
+  double exponent = 0;
+  Metrics validation;
+};
+
 struct TrainingProgress {
+  // Returns a copy whose `validation` and `report` are those at the trend exponent 0.
+  TrainingProgress RemoveTrends() const;
+
   uint32_t initialization_passes_planned = 0;  // Those of a core start, which are not epochs.
   uint32_t initialization_passes_committed = 0;
   uint32_t epochs_planned = 0;
@@ -36,6 +44,9 @@ struct TrainingProgress {
   // With a sampled holdout and a comparison: the previous version's NDCG@10 on the validation rows.
   std::optional<double> previous_version_ndcg;
   ValidationReport report;  // Of the last epoch whose model the job may keep. Its keys are inlined.
+  std::optional<double> trend_exponent;  // Set or chosen. `validation` and `report` include it.
+  std::vector<TrendValidation> trend_validations;  // At each ranked exponent, the first being 0.
+  std::optional<ValidationReport> report_without_trends;  // Set if it differs from `report`.
 };
 
 struct ModelMetadata {

@@ -34,6 +34,7 @@ void VisitFields(Options& options, const Visitor& visit) {
   visit("early_stopping_epochs", options.early_stopping_epochs);
   visit("refit", options.refit);
   visit("validation_user_fraction", options.validation_user_fraction);
+  visit("trend_exponent", options.trend_exponent);
   visit("outliers", options.outliers);
   visit("partitioning", options.partitioning);
   visit("rotation", options.rotation);
@@ -62,6 +63,12 @@ void ValidateOptions(const TrainingOptions& options) {
                 "validation_fraction must be at least 0 and less than 1, got {}",
                 options.validation_fraction);
   }
+  CheckRange<double>("trend_exponent", options.trend_exponent, 0, 2);
+  if (options.trend_exponent.value_or(0) > 0 && options.objective != Objective::kPlays) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "trend_exponent is {}, but a value above 0 needs the objective plays",
+                *options.trend_exponent);
+  }
   CheckRange<double>("validation_user_fraction", options.validation_user_fraction, 1e-9, 1);
   if (options.validation_user_fraction.value_or(1) < 1 && !MaySampleHoldout(options)) {
     throw Error(ErrorCode::kInvalidArgument,
@@ -81,6 +88,7 @@ void to_json(Json& json, const TrainingOptions& options) {
   if (!options.outliers) json.erase("outliers");
   if (!options.refit) json.erase("refit");
   if (!options.validation_user_fraction) json.erase("validation_user_fraction");
+  if (!options.trend_exponent) json.erase("trend_exponent");
   if (!options.is_objective_explicit) json.erase("objective");
 }
 

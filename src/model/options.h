@@ -87,6 +87,7 @@ struct TrainingOptions {
   std::optional<OutlierPolicy> outliers;
   // With `refit`: the share of the users whose later rows are held out (model/held_out_users.h).
   std::optional<double> validation_user_fraction;
+  std::optional<double> trend_exponent;  // See model/trends/exponent_choice.h.
 };
 
 // Throws kInvalidArgument, naming the option and its value, if one is out of range.

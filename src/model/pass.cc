@@ -12,8 +12,6 @@
 #include "model/kernel/kernel.h"
 #include "model/linalg/alignment.h"
 #include "model/linalg/basis.h"
-#include "model/ranking.h"
-#include "model/ranking_bounds.h"
 #include "model/refit.h"
 #include "model/report_statistics.h"
 #include "model/rows/initial_rows.h"
@@ -28,11 +26,15 @@
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/item_affinity.h"
 #include "model/schedule/mean_item.h"
+#include "model/schedule/ranking_steps.h"
 #include "model/schedule/statistics.h"
 #include "model/schedule/warm_start.h"
 #include "model/shard.h"
 #include "model/stripe_errors.h"
 #include "model/training.pb.h"
+#include "model/trends/item_trend.h"
+#include "model/validation/column_ranker.h"
+#include "model/validation/popularity.h"
 
 namespace dsgd {
 namespace {
@@ -62,7 +64,7 @@ class ScheduledPass final : public Pass {
         layout_(options.rank),
         is_first_(spec.index == 0),
         epoch_(options_, summary, schedule_),
-        ranker_(layout_, schedule_.sampled_users(), summary.item_id_type) {
+        ranker_(layout_, schedule_.sampled_users()) {
     if (schedule_.has_head()) head_fitter_.emplace(options, summary, schedule_.head());
     if (!IsTraining() || !GetSolver()) return;
     if (SolvesUserCopies()) {
@@ -79,7 +81,7 @@ class ScheduledPass final : public Pass {
   const ItemEpoch* GetItemEpoch() const override { return item_epoch_ ? &*item_epoch_ : nullptr; }
 
   void BeginStripe(const StripeData& stripe, StripeRows& rows) const override {
-    if (!SkipsUsers()) JoinUserRows(layout_, rows, /*keeps_factors=*/!DiscardsUsers());
+    if (!IsRanking()) JoinUserRows(layout_, rows, /*keeps_factors=*/!DiscardsUsers());
     CommitUserCopies(layout_, stripe, rows);
     if (schedule_.kind() == schema::PASS_KIND_RESTORE_BEST) return RestoreBestRows(rows);
     if (schedule_.kind() == schema::PASS_KIND_PERTURB) {
@@ -162,8 +164,13 @@ class ScheduledPass final : public Pass {
                     std::string& statistics) const override {
     if (item_epoch_) item_epoch_->FinishStripe(rows);
     const StripeData stripe = IsRefit() ? CreateRefitStripe(data) : data;
-    const StripeErrors errors = StripeErrors::Read(statistics, CountErrorGroups());
     schema::Statistics result;
+    if (IsRanking()) {  // No row has changed since the epoch.
+      if (NeedsItemProduct() && !IsScoringPairs(schedule_)) AddItemProduct(stripe, rows, result);
+      statistics = result.SerializeAsString();
+      return;
+    }
+    const StripeErrors errors = StripeErrors::Read(statistics, CountErrorGroups());
     result.set_training_error(
         AddFixedPoint(ToFixedPoint(errors.sums.training), errors.sums.fixed_point_training));
     result.set_validation_error(ToFixedPoint(errors.sums.validation));
@@ -181,9 +188,8 @@ class ScheduledPass final : public Pass {
       *result.mutable_item_biases() =
           SumBiases(layout_, rows.items, stripe.item_rating_counts, parameters.item_bias_penalty);
     }
-    if (NeedsItemProduct())
-      MultiplyItemTables(layout_, stripe, rows.items, GetGramianStride(summary_.item_count),
-                         result);
+    const bool precedes_ranking = IsTraining() && summary_.sampled_user_count > 0;
+    if (NeedsItemProduct() && !precedes_ranking) AddItemProduct(stripe, rows, result);
     const bool starts_from_items = is_first_ && schedule_.warm_start().starts_from_items();
     if (starts_from_items || (GetSolver() && IsTraining() && MayEndTraining())) {
       SumItemAffinity(layout_, summary_.grid_size, stripe, rows.items, result);
@@ -201,17 +207,16 @@ class ScheduledPass final : public Pass {
 
   std::string RankStripe(const StripeData& data, const Buffer& item_rows) const override {
     const StripeData stripe = CreateValidatedStripe(data);
-    const uint32_t user_count = CountRankedUsers(summary_, MayEndTraining());
+    const schema::SampledUsers& users = schedule_.sampled_users();
     schema::Statistics result;
     // Pairs with new items are not validated, so those items must not displace the others.
-    *result.mutable_ranking() =
-        ranker_.RankColumn(stripe, item_rows, stripe.item_rating_counts.AsSpan<uint64_t>());
+    ranker_.RankColumn(stripe, item_rows, result);
     if (IsRefit()) return result.SerializeAsString();
-    if (MayEndTraining()) result.set_ranked_users(stripe.ranked_users.AsText());
-    // The baseline changes only with the sample.
-    if (schedule_.ranked_user_count() != user_count) {
-      *result.mutable_popularity() =
-          RankByPopularity(stripe, schedule_.sampled_users(), summary_.item_id_type);
+    if (!IsScoringPairs(schedule_)) {
+      if (MayEndTraining()) result.set_ranked_users(stripe.ranked_users.AsText());
+    } else if (schedule_.ranked_user_count() != users.user_count()) {
+      // The baseline changes only with the sample.
+      *result.mutable_popularity() = RankByPopularity(stripe, users, summary_.item_id_type);
     }
     return result.SerializeAsString();
   }
@@ -228,9 +233,10 @@ class ScheduledPass final : public Pass {
         .value_scale = GetDefinition(options_.objective).GetValueScale(summary_).value_scale};
     StripeRows joined = rows;
     JoinUserRows(layout_, joined);
+    WriteTrendScales(stripe, joined.items);
     return Shard{header,
                  {IdColumn::Decode(stripe.user_ids), joined.users},
-                 {IdColumn::Decode(stripe.item_ids), rows.items}}
+                 {IdColumn::Decode(stripe.item_ids), joined.items}}
         .Encode();
   }
 
@@ -256,7 +262,7 @@ class ScheduledPass final : public Pass {
 
   bool HasSampledHoldout() const { return summary_.holdout_user_fraction > 0; }
   bool SolvesUserCopies() const { return HasSampledHoldout() && IsTraining() && MayEndTraining(); }
-  bool SkipsUsers() const { return IsRanked() && schedule_.kind() == schema::PASS_KIND_EVALUATE; }
+  bool IsRanking() const { return IsRanked() && schedule_.kind() == schema::PASS_KIND_EVALUATE; }
   bool DiscardsUsers() const {
     return user_epoch_ && GetSolver()->learning_rate == 1 && schedule_.best_epoch() == 0;
   }
@@ -290,6 +296,24 @@ class ScheduledPass final : public Pass {
   bool NeedsItemProduct() const {
     return schedule_.has_warm_start() && schedule_.kind() != schema::PASS_KIND_ALIGN &&
            MayEndTraining();
+  }
+
+  void AddItemProduct(const StripeData& stripe, const StripeRows& rows,
+                      schema::Statistics& result) const {
+    MultiplyItemTables(layout_, stripe, rows.items, GetGramianStride(summary_.item_count), result);
+  }
+
+  // The rows keep their trained factors, for warm starts and fold-ins.
+  void WriteTrendScales(const StripeData& stripe, Buffer& item_rows) const {
+    const double exponent = options_.trend_exponent.value_or(schedule_.trend_exponent());
+    if (schedule_.kind() != schema::PASS_KIND_FINAL || exponent == 0) return;
+    const TrendScales scales(exponent);
+    item_rows.MakeUnique();
+    for (std::byte* row = item_rows.mutable_data();
+         const ItemTrend trend : stripe.item_trends.AsSpan<ItemTrend>()) {
+      layout_.GetState(row).SetTrendScale(scales.GetScale(trend.committed));
+      row += layout_.row_bytes;
+    }
   }
 
   // Returns the validation error of predicting the mean, in normalized units.
@@ -331,7 +355,7 @@ class ScheduledPass final : public Pass {
       if (slot >= user_count) break;
       AddSampledRow(slot, ReadUserRow(layout_, rows, user).AsText(), result);
     }
-    AddPopularItems(layout_, summary_.grid_size, user_count, stripe, rows.items, result);
+    AddPopularItems(summary_.grid_size, user_count, stripe, result);
   }
 
   const schema::Schedule schedule_;
@@ -340,7 +364,7 @@ class ScheduledPass final : public Pass {
   const RowLayout layout_;
   const bool is_first_;
   const EpochParameters epoch_;
-  mutable ScoreRanker ranker_;
+  mutable ColumnRanker ranker_;
   std::optional<HeadFitter> head_fitter_;
   std::unique_ptr<UserEpoch> user_epoch_;
   std::optional<ItemEpoch> item_epoch_;

@@ -1,68 +1,67 @@
-// NDCG@10 and recall@20 of the sampled users. Each stripe ranks its home column, and the best items
-// of all columns are merged.
+// NDCG@10 and recall@20 of the sampled users need only the positions of their held-out items. So a
+// ranking takes two passes (model/validation/column_ranker.h): the first scores the held-out pairs,
+// and the second counts the items that precede each. An item with an equal score precedes.
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "model/dataset.h"
-#include "model/rows/unpacked_rows.h"
 #include "model/training.pb.h"
 #include "scoring/metrics.h"
-#include "scoring/query_batch.h"
 
 namespace dsgd {
 
 inline constexpr size_t kNdcgCutoff = 10;
-inline constexpr size_t kRecallCutoff = 20;  // The size of a complete ranking.
+inline constexpr size_t kRecallCutoff = 20;  // No later position is determined.
 
-// Ranks columns for each of `users`. Thread-safe.
-class ScoreRanker {
- public:
-  ScoreRanker(const RowLayout& layout, const proto::model::SampledUsers& users,
-              IdType item_id_type);
-
-  // Ranks the stripe's home column, without the training items. It omits items that cannot be among
-  // the best after a merge with the earlier results. So one result depends on the order of the
-  // calls, but the merge of all results does not. If `rating_counts` is not empty, the factors of
-  // the items whose entry is 0 count as zeros.
-  proto::model::Ranking RankColumn(const StripeData& stripe, const Buffer& item_rows,
-                                   std::span<const uint64_t> rating_counts = {});
-
- private:
-  const RowLayout layout_;
-  const IdType item_id_type_;
-  const UnpackedRows users_;
-  const QueryBatch queries_;
-  std::mutex mutex_;
-  // By slot: a lower bound of the last score in the merged ranking.
-  std::vector<double> thresholds_;
+// Its bits, as an integer, ascend with the slot.
+struct ScoredPair {
+  float score;  // Without the trend. It is not finite if the item is not ranked.
+  int32_t trend_level : 8;
+  uint32_t is_new_item : 1;
+  uint32_t is_compared : 1;  // See SampledPair.
+  uint32_t slot : 22;
 };
 
-// Ranks the stripe's home column for the baseline that scores an item by its number of training
-// ratings.
-proto::model::Ranking RankByPopularity(const StripeData& stripe,
-                                       const proto::model::SampledUsers& users,
-                                       IdType item_id_type);
+// Returns the value of Statistics::scored_pairs.
+std::string EncodeScoredPairs(std::vector<ScoredPair> pairs);
 
-void MergeRanking(const proto::model::Ranking& addend, proto::model::Ranking& sum);
+// Merges the results of both passes.
+void MergeRankings(const proto::model::Statistics& addend, proto::model::Statistics& sum);
+
+// A pair that fewer than kRecallCutoff pairs of its user and kind precede.
+struct CandidatePair {
+  uint32_t slot;
+  uint32_t pair_index;  // In SampledUsers::scored_pairs.
+  float score;          // With the trend.
+  uint32_t preceding_pair_count;
+};
+
+// Returns the candidates for users.trend_exponents(exponent_index), by slot, kind and then rank.
+// Throws kCorruption.
+std::vector<CandidatePair> ListCandidatePairs(const proto::model::SampledUsers& users,
+                                              int exponent_index);
+
+// Sets the input of the second pass from the merged `statistics` of the first. Throws kCorruption.
+void SetScoredPairs(const proto::model::Statistics& statistics, proto::model::SampledUsers& users);
 
 enum class Relevance : uint8_t { kAllItems, kNewItems, kComparedPairs };
 
-// Returns by slot where the ranking has the user's validation items, or only the new ones. Those
-// with SampledPair::is_compared are separate, and neither kind takes a position from the other.
-std::vector<RankingHits> ListHits(const proto::model::Ranking& ranking, Relevance relevance);
+// Returns by slot the positions of the user's validation items, or only of the new ones. Those with
+// SampledPair::is_compared are separate, and neither kind takes a position from the other.
+// `statistics` are the merged ones of the second pass.
+std::vector<RankingHits> ListHits(const proto::model::SampledUsers& users,
+                                  const proto::model::Statistics& statistics, Relevance relevance,
+                                  int exponent_index = 0);
 
-// Returns the number of distinct items among the first kNdcgCutoff of the first `user_count` slots.
-size_t CountRecommendedItems(const proto::model::Ranking& ranking, uint32_t user_count);
-
-// Returns NDCG@10 of Relevance::kAllItems by slot. It is 0 for a user without a validation pair.
-std::vector<float> ComputeUserNdcgs(const proto::model::Ranking& ranking);
+// Returns NDCG@10 by slot. It is 0 for a user without a validation pair.
+std::vector<float> ComputeUserNdcgs(std::span<const RankingHits> slots);
 
 // Averages over those of the first `max_user_count` slots that have a validation pair.
-proto::model::RankingMetrics ComputeRankingMetrics(const proto::model::Ranking& ranking,
-                                                   uint32_t max_user_count = UINT32_MAX);
+proto::model::RankingMetrics ComputeRankingMetrics(std::span<const RankingHits> slots,
+                                                   uint32_t max_user_count);
 
 }  // namespace dsgd

@@ -11,6 +11,7 @@
 #include "model/refit.h"
 #include "model/rows/row_scorer.h"
 #include "model/schedule/statistics.h"
+#include "model/validation/top_items.h"
 
 namespace dsgd {
 namespace {
@@ -29,46 +30,6 @@ constexpr double kMaxFourthPower = 1e4;
 
 Buffer ReadRankedUsers(const proto::model::Statistics& statistics) {
   return Buffer::CopyFrom(statistics.ranked_users());
-}
-
-ValidationReport SummarizeGroupErrors(const DatasetSummary& summary, std::span<const int64_t> sums,
-                                      double value_scale) {
-  RequireValid(sums.size() == (summary.groups.size() + 1) * kErrorFieldCount, "pass statistics",
-               "number of groups");
-  ValidationReport report;
-  for (const GroupCounts& group : summary.groups) {
-    const ErrorSums errors = {
-        static_cast<uint64_t>(sums[kUserCount]), static_cast<uint64_t>(sums[kPairCount]),
-        FromFixedPoint(sums[kSecondPowers]), FromFixedPoint(sums[kFourthPowers])};
-    report.groups.push_back(SummarizeErrors(group.name, errors, value_scale));
-    sums = sums.subspan(kErrorFieldCount);
-  }
-  return report;
-}
-
-ValidationReport SummarizeRankedUsers(const DatasetSummary& summary,
-                                      const proto::model::Statistics& statistics) {
-  const proto::model::Ranking& ranking = statistics.ranking();
-  std::vector<RankingHits> hits = ListHits(ranking, Relevance::kAllItems);
-  std::vector<RankingHits> new_item_hits = ListHits(ranking, Relevance::kNewItems);
-  std::vector<UserHits> users;
-  const Buffer ranked_users = ReadRankedUsers(statistics);
-  for (const RankedUser& user : ranked_users.AsSpan<RankedUser>()) {
-    RankingHits chart_hits{.relevant_count = hits.at(user.slot).relevant_count};
-    for (size_t position = 0; position < kRecallCutoff; ++position) {
-      if ((user.chart_hit_mask >> position & 1) != 0) chart_hits.positions.push_back(position);
-    }
-    users.push_back({user.group, user.slot < summary.sampled_user_count, user.training_count,
-                     std::move(hits[user.slot]), std::move(new_item_hits.at(user.slot)),
-                     std::move(chart_hits)});
-  }
-  std::vector<std::string> names;
-  std::ranges::transform(summary.groups, std::back_inserter(names), &GroupCounts::name);
-  ValidationReport report = SummarizeRankings(users, {{kNdcgCutoff}, {kRecallCutoff}}, names);
-  report.ranking->catalog_coverage =
-      static_cast<double>(CountRecommendedItems(ranking, summary.sampled_user_count)) /
-      static_cast<double>(ExcludeRefitRows(summary).item_count);
-  return report;
 }
 
 }  // namespace
@@ -115,12 +76,48 @@ void MergeRankedUsers(const proto::model::Statistics& addend, proto::model::Stat
   sum.set_ranked_users(Buffer::FromVector(std::move(users)).AsText());
 }
 
-std::optional<ValidationReport> SummarizeValidation(const DatasetSummary& summary,
-                                                    const proto::model::Statistics& statistics,
-                                                    double value_scale) {
-  if (!statistics.ranked_users().empty()) return SummarizeRankedUsers(summary, statistics);
-  if (statistics.group_errors().empty()) return std::nullopt;
-  return SummarizeGroupErrors(summary, statistics.group_errors(), value_scale);
+ValidationReport SummarizeGroupErrors(const DatasetSummary& summary, std::span<const int64_t> sums,
+                                      double value_scale) {
+  RequireValid(sums.size() == (summary.groups.size() + 1) * kErrorFieldCount, "pass statistics",
+               "number of groups");
+  ValidationReport report;
+  for (const GroupCounts& group : summary.groups) {
+    const ErrorSums errors = {
+        static_cast<uint64_t>(sums[kUserCount]), static_cast<uint64_t>(sums[kPairCount]),
+        FromFixedPoint(sums[kSecondPowers]), FromFixedPoint(sums[kFourthPowers])};
+    report.groups.push_back(SummarizeErrors(group.name, errors, value_scale));
+    sums = sums.subspan(kErrorFieldCount);
+  }
+  return report;
+}
+
+ValidationReport SummarizeRankedUsers(const DatasetSummary& summary,
+                                      const proto::model::SampledUsers& sample,
+                                      const proto::model::Statistics& statistics,
+                                      int exponent_index) {
+  std::vector<RankingHits> hits =
+      ListHits(sample, statistics, Relevance::kAllItems, exponent_index);
+  std::vector<RankingHits> new_item_hits =
+      ListHits(sample, statistics, Relevance::kNewItems, exponent_index);
+  std::vector<UserHits> users;
+  const Buffer ranked_users = ReadRankedUsers(statistics);
+  for (const RankedUser& user : ranked_users.AsSpan<RankedUser>()) {
+    RankingHits chart_hits{.relevant_count = hits.at(user.slot).relevant_count};
+    for (size_t position = 0; position < kRecallCutoff; ++position) {
+      if ((user.chart_hit_mask >> position & 1) != 0) chart_hits.positions.push_back(position);
+    }
+    users.push_back({user.group, user.slot < summary.sampled_user_count, user.training_count,
+                     std::move(hits[user.slot]), std::move(new_item_hits.at(user.slot)),
+                     std::move(chart_hits)});
+  }
+  std::vector<std::string> names;
+  std::ranges::transform(summary.groups, std::back_inserter(names), &GroupCounts::name);
+  ValidationReport report = SummarizeRankings(users, {{kNdcgCutoff}, {kRecallCutoff}}, names);
+  report.ranking->catalog_coverage =
+      static_cast<double>(
+          CountRecommendedItems(statistics, exponent_index, sample.trend_exponents_size())) /
+      static_cast<double>(ExcludeRefitRows(summary).item_count);
+  return report;
 }
 
 }  // namespace dsgd

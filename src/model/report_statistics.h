@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
 #include <span>
 
 #include "model/dataset.h"
@@ -29,9 +28,15 @@ void WriteGroupErrors(const StripeData& stripe, std::span<const ErrorPowers> gro
 
 void MergeRankedUsers(const proto::model::Statistics& addend, proto::model::Statistics& sum);
 
-// Returns nothing unless the merged `statistics` have group errors or ranked users.
-std::optional<ValidationReport> SummarizeValidation(const DatasetSummary& summary,
-                                                    const proto::model::Statistics& statistics,
-                                                    double value_scale);
+// `sums` are the merged Statistics::group_errors.
+ValidationReport SummarizeGroupErrors(const DatasetSummary& summary, std::span<const int64_t> sums,
+                                      double value_scale);
+
+// `statistics` are the merged ones of the second pass of the ranking of `sample`, with ranked
+// users.
+ValidationReport SummarizeRankedUsers(const DatasetSummary& summary,
+                                      const proto::model::SampledUsers& sample,
+                                      const proto::model::Statistics& statistics,
+                                      int exponent_index);
 
 }  // namespace dsgd

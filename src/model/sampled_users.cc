@@ -78,6 +78,7 @@ proto::model::SampledUsers EncodeSampledUsers(const RowLayout& layout,
   if (summary.sampled_user_count > kExactUserCount) RoundRowArray(layout, kRelativeSpacing, rows);
   proto::model::SampledUsers users;
   users.set_user_count(static_cast<uint32_t>(sampled.slots_size()));
+  users.set_grid_size(summary.grid_size);
   users.set_rows(EncodeRowArray(layout, rows));
   return users;
 }

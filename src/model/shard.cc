@@ -216,8 +216,17 @@ Buffer Shard::Encode() const {
                         {{{users.ids.Encode()}, {users.rows}, {items.ids.Encode()}, {items.rows}}});
 }
 
-void Shard::ReadFactors(Side side, size_t first, std::span<float> features,
-                        std::span<float> biases) const {
+std::vector<float> Shard::ReadTrendScales(size_t first, size_t item_count) const {
+  std::vector<float> scales(item_count, 1);
+  const RowLayout layout(header.rank);
+  const Buffer rows = items.rows.Slice(first * header.row_bytes, item_count * header.row_bytes);
+  for (size_t index = 0; index < item_count && !has_half_precision_rows; ++index)
+    scales[index] = layout.GetState(rows.data() + index * layout.row_bytes).GetTrendScale();
+  return scales;
+}
+
+void Shard::ReadRows(Side side, size_t first, std::span<float> features, std::span<float> biases,
+                     bool applies_trends) const {
   DSGD_CHECK(features.size() == biases.size() * header.rank);
   const RowLayout layout(header.rank);
   const size_t row_bytes = header.row_bytes;
@@ -231,7 +240,8 @@ void Shard::ReadFactors(Side side, size_t first, std::span<float> features,
       for (float& factor : factors) factor *= factor_scale;
     } else {
       biases[index] = layout.GetState(row).bias;
-      UnpackFactors(layout, row, factors.data(), factor_scale);
+      const float trend_scale = applies_trends ? layout.GetState(row).GetTrendScale() : 1;
+      UnpackFactors(layout, row, factors.data(), factor_scale * trend_scale);
     }
     std::copy_n(factors.begin(), header.rank, &features[index * header.rank]);
     biases[index] *= header.value_scale;
@@ -275,18 +285,20 @@ ShardHeader CreateShardHeader(const Json& model_metadata) {
 }
 
 Buffer EncodeFactors(const ShardHeader& header, std::span<const float> features,
-                     std::span<const float> biases) {
+                     std::span<const float> biases, std::span<const float> trend_scales) {
   DSGD_CHECK(features.size() == biases.size() * header.rank);
   const RowLayout layout(header.rank);
   Buffer rows = Buffer::Allocate(biases.size() * layout.row_bytes);
-  const float factor_scale = 1 / std::sqrt(header.value_scale);
   std::vector<float> factors(layout.padded_rank);
   for (size_t index = 0; index < biases.size(); ++index) {
     std::byte* row = rows.mutable_data() + index * layout.row_bytes;
+    const float trend_scale = trend_scales.empty() ? 1 : trend_scales[index];
+    const float factor_scale = 1 / (std::sqrt(header.value_scale) * trend_scale);
     for (size_t k = 0; k < layout.rank; ++k) {
       factors[k] = features[index * layout.rank + k] * factor_scale;
     }
     layout.GetState(row) = {.bias = NormalizeBias(biases[index], header.value_scale)};
+    if (trend_scale != 1) layout.GetState(row).SetTrendScale(trend_scale);
     PackTightly(layout, factors.data(), row);
   }
   if (const uint64_t count = CountDivergedRows(layout, rows.data(), biases.size()); count > 0) {

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/hash.h"
@@ -40,7 +41,19 @@ struct Shard {
   // Converts rows [first, first + biases.size()) to float32 in the input's units, so that
   // score = global_bias + user bias + item bias + dot product. `features` takes `rank` per row.
   void ReadFactors(Side side, size_t first, std::span<float> features,
-                   std::span<float> biases) const;
+                   std::span<float> biases) const {
+    ReadRows(side, first, features, biases, /*applies_trends=*/side == Side::kItems);
+  }
+  // The same without the items' trend scales.
+  void ReadTrainedFactors(Side side, size_t first, std::span<float> features,
+                          std::span<float> biases) const {
+    ReadRows(side, first, features, biases, /*applies_trends=*/false);
+  }
+  void ReadRows(Side side, size_t first, std::span<float> features, std::span<float> biases,
+                bool applies_trends) const;
+
+  // Returns RowState::GetTrendScale of the items [first, first + item_count).
+  std::vector<float> ReadTrendScales(size_t first, size_t item_count) const;
 
   // Returns rows [first, first + row_count) in the current format.
   Buffer ReadFixedPointRows(Side side, size_t first, size_t row_count) const;
@@ -58,9 +71,9 @@ struct Shard {
 // model.json and throws kInvalidInput if it lacks a required key.
 ShardHeader CreateShardHeader(const Json& model_metadata);
 // Returns ShardTable::rows for the output of ReadFactors. Throws kInvalidInput if a value is not
-// finite or too large for a row.
+// finite or too large for a row. `trend_scales` is empty, or has those that `features` include.
 Buffer EncodeFactors(const ShardHeader& header, std::span<const float> features,
-                     std::span<const float> biases);
+                     std::span<const float> biases, std::span<const float> trend_scales = {});
 
 // The same for a shard with has_half_precision_rows, whose header has GetHalfPrecisionRowBytes.
 Buffer EncodeHalfPrecisionFactors(const ShardHeader& header, std::span<const float> features,

@@ -37,7 +37,7 @@ void AddPartGramian(const FactorSource& model, uint32_t part, const BatchVisitor
   model.ScanPart(Side::kItems, part, {}, [&](const FactorBatch& batch) {
     if (visit) visit(batch);
     for (size_t row = 0; row < batch.size(); ++row) {
-      std::ranges::copy(batch.GetFeatures(row), &block[row_count * stride]);
+      batch.CopyTrainedFactors(row, &block[row_count * stride]);
       if (++row_count == kGramianBlockRows) flush_block();
     }
   });

@@ -17,8 +17,7 @@ constexpr uint64_t kSampledUserCount = 32768;
 
 void PackRow(const RowLayout& layout, const FactorBatch& batch, size_t index, std::byte* row) {
   float factors[kMaxRank];
-  std::fill(std::ranges::copy(batch.GetFeatures(index), factors).out, factors + layout.padded_rank,
-            0);
+  std::fill(batch.CopyTrainedFactors(index, factors), factors + layout.padded_rank, 0);
   layout.GetState(row) = {};
   PackFactors(layout, kSolverRangeSide, factors, 1, row);
 }

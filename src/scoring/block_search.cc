@@ -64,10 +64,9 @@ class ItemIndex::BlockSearch {
   };
 
   struct QueryState {
-    // With u = u' + e and v = v' + f, the error of the estimate is e . v + u' . f.
     float ComputeMinEstimate(const Tile& tile) const {
-      return min_item_score - center_score - quantization.error_norm * tile.own.norm -
-             (quantization.norm + quantization.error_norm) * tile.error_norm;
+      return min_item_score - center_score -
+             quantization.BoundEstimateError(tile.own.norm, tile.error_norm);
     }
     bool CanSkip(ItemBounds items) const {
       return center_score + items.bias + quantization.norm * items.norm < min_item_score;

@@ -121,12 +121,7 @@ void ItemIndex::BuildTile(size_t tile_index, std::span<const ItemBounds> row_bou
     const Quantization quantization =
         clusters_ ? QuantizeRow(direction, clusters_->GetCenter(tile.cluster), values.data())
                   : QuantizeRow(features, {}, values.data());
-    for (size_t k = 0; k < padded_rank; k += kQuadSize) {
-      uint32_t quad = 0;
-      std::memcpy(&quad, &values[k], kQuadSize);
-      quad ^= 0x01010101U * kItemValueOffset;
-      std::memcpy(tile_values + k * kTileItemCount + item * kQuadSize, &quad, kQuadSize);
-    }
+    StoreTileItem(values, item, tile_values);
     positions_[row] = static_cast<uint32_t>(first + item);
     scales_[first + item] = quantization.scale;
     biases_[first + item] = row_bounds[row].bias;

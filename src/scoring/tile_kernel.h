@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <limits>
 #include <span>
 
@@ -32,6 +33,11 @@ inline float ComputeNormBound(float squared_norm) {
 
 // A row equals `scale` times its integer factors, plus an error vector.
 struct Quantization {
+  // For a query u = u' + e and items v = v' + f, the error of an estimate is e . v + u' . f.
+  float BoundEstimateError(float item_norm, float item_error_norm) const {
+    return error_norm * item_norm + (norm + error_norm) * item_error_norm;
+  }
+
   float scale = 0;
   int32_t value_sum = 0;  // Of the integer factors.
   float norm = 0;         // From ComputeNormBound.
@@ -49,6 +55,16 @@ struct ItemTile {
   const float* scales = nullptr;    // [kTileItemCount]
   const float* biases = nullptr;    // [kTileItemCount]
 };
+
+// Writes the output of QuantizeRow to ItemTile::values, for the item with `index`.
+inline void StoreTileItem(std::span<const int8_t> values, size_t index, std::byte* tile_values) {
+  for (size_t k = 0; k < values.size(); k += kQuadSize) {
+    uint32_t quad = 0;
+    std::memcpy(&quad, &values[k], kQuadSize);
+    quad ^= 0x01010101U * kItemValueOffset;
+    std::memcpy(tile_values + k * kTileItemCount + index * kQuadSize, &quad, kQuadSize);
+  }
+}
 
 struct TileQuery {
   const int8_t* values = nullptr;

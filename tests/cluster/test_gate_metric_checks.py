@@ -166,8 +166,9 @@ def test_rankings_leave_out_the_pairs_of_both_windows(shared_cluster, model, tmp
     if id_prefix:
         rows[["user_id", "item_id"]] = id_prefix + rows[["user_id", "item_id"]].astype(str)
     rows.to_parquet(tmp_path / "all", index=False)
-    model.commit(rows, "--objective=plays", *list_window_options(1), "--refit")
-    options = ["--objective=plays", *list_window_options(2), "--seed=3"]
+    plays = ["--objective=plays", "--trend-exponent=0"]  # The comparison has no trends.
+    model.commit(rows, *plays, *list_window_options(1), "--refit")
+    options = [*plays, *list_window_options(2), "--seed=3"]
     status = model.commit(rows[rows.time >= "2026-03-02"], *options, "--max-regression=0.5")
     split = ["--test", tmp_path / "all", "--time-column=time", "--validation-after=2026-03-06"]
     output = tmp_path / "model"

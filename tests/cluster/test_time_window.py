@@ -233,7 +233,7 @@ def test_half_life_weighs_training_rows_by_age(
     expected = train(tmp_path / "weighed", "--objective=plays", "--validation", tmp_path / "test")
 
     options = {"objective": "plays", "time_column": "played", "half_life": f"{hours}h"}
-    options["validation_after"] = VALIDATION_AFTER
+    options |= {"validation_after": VALIDATION_AFTER, "trend_exponent": 0}
     status = dsgd.train(
         tmp_path / "log", tmp_path / "m", rank=4, epochs=2, progress=False, **options
     )

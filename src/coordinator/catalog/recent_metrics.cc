@@ -28,8 +28,9 @@ std::optional<RecentMetrics> ListRecentMetrics(const VersionCatalog& versions,
       const ModelMetadata metadata = versions.GetVersion(request.model, number).ParseMetadata();
       if (metadata.metrics.validation.contains(name) &&
           ValidationMethod::FromOptions(metadata.options, metadata.input) == method) {
-        metrics.overall.push_back(metadata.metrics.validation.at(name));
-        std::ranges::copy(metadata.metrics.report.groups, std::back_inserter(groups));
+        const TrainingProgress progress = metadata.metrics.RemoveTrends();
+        metrics.overall.push_back(progress.validation.at(name));
+        std::ranges::copy(progress.report.groups, std::back_inserter(groups));
       }
     } catch (const Error&) {
       continue;  // A damaged manifest has no metric, and must not block the queue.

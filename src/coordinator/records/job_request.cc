@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "coordinator/records/request_fields.h"
 #include "io/input_source.h"
+#include "model/trends/exponent_choice.h"
 
 namespace dsgd {
 namespace {
@@ -70,6 +71,7 @@ JobRequest JobRequest::Parse(const Json& json) {
   }
   ValidateInputOptions(request.input);  // It also keeps credentials out of the stored record.
   ValidateOptions(request.options);
+  CheckTrendExponent(request.options, request.input.until || request.input.validation_after);
   CheckInputObjective(request.input, request.options.objective);
   if (request.options.refit) RequireValidationRows("refit", request);
 

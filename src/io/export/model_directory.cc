@@ -6,6 +6,8 @@
 #include <parquet/column_reader.h>
 #include <parquet/file_reader.h>
 
+#include <algorithm>
+#include <cmath>
 #include <cstring>
 #include <nlohmann/json.hpp>
 
@@ -20,7 +22,7 @@
 namespace dsgd {
 namespace {
 
-enum PartColumn { kIdColumn, kFeaturesColumn, kBiasColumn };
+enum PartColumn { kIdColumn, kFeaturesColumn, kBiasColumn, kTrendScaleColumn };
 
 // Calls consume(values) until the required column of `reader` ends.
 template <typename Reader, typename Consumer>
@@ -64,18 +66,33 @@ void ReadFeaturePage(const parquet::Page& page, std::vector<float>& features) {
                     bytes.begin());
 }
 
-void ScanRowGroup(parquet::RowGroupReader& group, size_t rank, const std::set<IdView>& needed_ids,
-                  const BatchVisitor& visit) {
+std::vector<float> ReadFloats(parquet::ColumnReader& reader) {
+  std::vector<float> floats;
+  ReadColumn<parquet::FloatReader>(
+      reader, [&](auto values) { floats.insert(floats.end(), values.begin(), values.end()); });
+  return floats;
+}
+
+std::vector<float> ReadTrendScales(parquet::RowGroupReader& group, size_t row_count) {
+  std::vector<float> scales = ReadFloats(*group.Column(kTrendScaleColumn));
+  if (scales.size() != row_count ||
+      !std::ranges::all_of(scales, [](float scale) { return scale > 0 && std::isfinite(scale); })) {
+    throw Error(ErrorCode::kCorruption, "the trend_scale column lacks a positive value for a row");
+  }
+  return scales;
+}
+
+void ScanRowGroup(parquet::RowGroupReader& group, size_t rank, bool has_trend_scales,
+                  const std::set<IdView>& needed_ids, const BatchVisitor& visit) {
   const IdColumn ids = ReadIds(*group.Column(kIdColumn));
   size_t needed_count = ids.size();
   while (!needed_ids.empty() && needed_count > 0 && !needed_ids.contains(ids[needed_count - 1])) {
     --needed_count;
   }
   if (needed_count == 0) return;
-  std::vector<float> biases;
-  ReadColumn<parquet::FloatReader>(*group.Column(kBiasColumn), [&](auto values) {
-    biases.insert(biases.end(), values.begin(), values.end());
-  });
+  const std::vector<float> biases = ReadFloats(*group.Column(kBiasColumn));
+  const std::vector<float> trend_scales =
+      has_trend_scales ? ReadTrendScales(group, ids.size()) : std::vector<float>();
   const auto pages = group.GetColumnPageReader(kFeaturesColumn);
   std::vector<float> features;
   for (size_t first = 0; first < needed_count;) {
@@ -87,7 +104,9 @@ void ScanRowGroup(parquet::RowGroupReader& group, size_t rank, const std::set<Id
         first + row_count > std::min(ids.size(), biases.size())) {
       throw Error(ErrorCode::kCorruption, "the columns do not match rank {}", rank);
     }
-    visit({&ids, first, features, std::span(biases).subspan(first, row_count)});
+    visit({&ids, first, features, std::span(biases).subspan(first, row_count),
+           has_trend_scales ? std::span(trend_scales).subspan(first, row_count)
+                            : std::span<const float>()});
     first += row_count;
   }
 }
@@ -147,17 +166,24 @@ class ModelDirectory : public FactorSource {
       if (!needed_ids.empty() && LacksAllIds(*reader, side, part, needed_ids)) return;
       // The checksum covers the whole part, so no row is skipped.
       const std::set<IdView> no_filter;
+      const bool has_trend_scales = GetInfo().HasTrendScales(side);
       PartSummary summary;
+      PartSummary trend_summary;
       for (int group = 0; group < reader->metadata()->num_row_groups(); ++group) {
-        ScanRowGroup(*reader->RowGroup(group), GetInfo().rank,
+        ScanRowGroup(*reader->RowGroup(group), GetInfo().rank, has_trend_scales,
                      verifies_checksum ? no_filter : needed_ids, [&](const FactorBatch& batch) {
                        if (verifies_checksum) summary.AddRows(batch);
+                       trend_summary.AddTrendScales(batch.trend_scales);
                        visit(batch);
                      });
       }
+      const auto differs = [&](const char* key, const PartSummary& expected) {
+        return reader->metadata()->key_value_metadata()->Get(key).ValueOr("") !=
+               FormatPartChecksum(expected, side, part);
+      };
       if (verifies_checksum &&
-          reader->metadata()->key_value_metadata()->Get(kPartChecksumKey).ValueOr("") !=
-              FormatPartChecksum(summary, side, part)) {
+          (differs(kPartChecksumKey, summary) ||
+           (has_trend_scales && differs(kPartTrendChecksumKey, trend_summary)))) {
         throw Error(ErrorCode::kCorruption, "the rows do not match the checksum of this part");
       }
     } catch (...) {

@@ -22,7 +22,7 @@ constexpr size_t kPageBytes = size_t{512} << 10;  // Stays in the L2 cache until
 constexpr size_t kRowGroupBytes = size_t{16} << 20;
 constexpr char kElementDefinitionLevel = 2;
 
-parquet::schema::NodePtr MakeSchema(IdType id_type) {
+parquet::schema::NodePtr MakeSchema(IdType id_type, bool has_trend_scales) {
   using parquet::LogicalType;
   using parquet::Repetition;
   using parquet::Type;
@@ -39,7 +39,10 @@ parquet::schema::NodePtr MakeSchema(IdType id_type) {
                                         {GroupNode::Make("list", Repetition::REPEATED, {element})},
                                         LogicalType::List());
   const auto bias = PrimitiveNode::Make("bias", Repetition::REQUIRED, Type::FLOAT);
-  return GroupNode::Make("schema", Repetition::REQUIRED, {id, features, bias});
+  parquet::schema::NodeVector fields = {id, features, bias};
+  if (has_trend_scales)
+    fields.push_back(PrimitiveNode::Make("trend_scale", Repetition::REQUIRED, Type::FLOAT));
+  return GroupNode::Make("schema", Repetition::REQUIRED, fields);
 }
 
 // Appends a run of Parquet's RLE encoding: a varint of twice the length, then the level.
@@ -73,10 +76,14 @@ std::string EncodeLevels(size_t row_count, size_t rank) {
 // journal/design/model-export.md.
 class PartWriter {
  public:
-  PartWriter(const Shard& shard, Side side, IdType id_type,
+  PartWriter(const Shard& shard, Side side, const ModelInfo& model,
              std::shared_ptr<arrow::io::OutputStream> sink)
-      : shard_(shard), side_(side), id_type_(id_type), sink_(std::move(sink)) {
-    schema_.Init(MakeSchema(id_type));
+      : shard_(shard),
+        side_(side),
+        id_type_(model.GetIdType(side)),
+        has_trend_scales_(model.HasTrendScales(side)),
+        sink_(std::move(sink)) {
+    schema_.Init(MakeSchema(id_type_, has_trend_scales_));
   }
 
   void Write(uint32_t stripe, const std::string& model_digest) {
@@ -99,6 +106,8 @@ class PartWriter {
         arrow::key_value_metadata({kPartDigestKey, kPartChecksumKey, kPartIdChecksumKey},
                                   {model_digest, FormatPartChecksum(summary_, side_, stripe),
                                    FormatPartChecksum(id_summary, side_, stripe)});
+    if (has_trend_scales_)
+      footer->Append(kPartTrendChecksumKey, FormatPartChecksum(trend_summary_, side_, stripe));
     parquet::WriteFileMetaData(*file->Finish(footer), sink_.get());
   }
 
@@ -109,6 +118,11 @@ class PartWriter {
     int64_t byte_count = WriteIds(first, row_count, group.NextColumnChunk());
     byte_count += WriteFeatures(first, biases, group.NextColumnChunk());
     byte_count += WriteColumn<parquet::FloatWriter>(biases, group.NextColumnChunk());
+    if (has_trend_scales_) {
+      const std::vector<float> scales = shard_.ReadTrendScales(first, row_count);
+      trend_summary_.AddTrendScales(scales);
+      byte_count += WriteColumn<parquet::FloatWriter>(scales, group.NextColumnChunk());
+    }
     group.Finish(byte_count);
   }
 
@@ -181,6 +195,7 @@ class PartWriter {
   const Shard& shard_;
   const Side side_;
   const IdType id_type_;
+  const bool has_trend_scales_;
   const std::shared_ptr<arrow::io::OutputStream> sink_;
   const std::shared_ptr<parquet::WriterProperties> properties_ =
       parquet::WriterProperties::Builder()
@@ -189,13 +204,14 @@ class PartWriter {
           ->build();
   parquet::SchemaDescriptor schema_;
   PartSummary summary_;
+  PartSummary trend_summary_;
 };
 
 }  // namespace
 
 void WriteModelPart(uint32_t stripe, const Shard& shard, Side side, const ModelInfo& model,
                     const std::shared_ptr<arrow::io::OutputStream>& sink) {
-  PartWriter(shard, side, model.GetIdType(side), sink).Write(stripe, model.digest);
+  PartWriter(shard, side, model, sink).Write(stripe, model.digest);
 }
 
 }  // namespace dsgd

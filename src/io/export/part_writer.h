@@ -17,6 +17,8 @@ inline constexpr const char* kPartDigestKey = "dsgd.digest";
 inline constexpr const char* kPartChecksumKey = "dsgd.checksum";
 // The key of FormatPartChecksum for the ids alone, since release 0.5.0.
 inline constexpr const char* kPartIdChecksumKey = "dsgd.id_checksum";
+// The key of FormatPartChecksum for the column trend_scale, if the part has it.
+inline constexpr const char* kPartTrendChecksumKey = "dsgd.trend_checksum";
 
 // These implement the methods of ModelOutput. `sink` stays open. The memory of the first does not
 // depend on the number of rows.

@@ -57,8 +57,8 @@ void MultiplyItemTables(const RowLayout& layout, const StripeData& stripe, const
       const size_t weight = GetSampleWeight(layout.GetState(item_row), item, stride);
       if (weight == 0) continue;
       float bias = 0;
-      initial.ReadFactors(Side::kItems, initial_row, {&initial_tile[count * width], rank},
-                          {&bias, 1});
+      initial.ReadTrainedFactors(Side::kItems, initial_row, {&initial_tile[count * width], rank},
+                                 {&bias, 1});
       UnpackFactors(layout, item_row, &tile[count++ * width],
                     static_cast<float>(weight) / std::sqrt(initial.header.value_scale));
     }

@@ -42,8 +42,8 @@ class InitialTable {
       RowState state = CreateState(index, values);
       if (matched_count < initial_ids.size() && initial_ids[matched_count] == ids_[index]) {
         // Only what an export contains is read, so a version and its export give the same rows.
-        initial.ReadFactors(side_, matched_count++, {factors.data(), layout_.rank},
-                            {&state.bias, 1});
+        initial.ReadTrainedFactors(side_, matched_count++, {factors.data(), layout_.rank},
+                                   {&state.bias, 1});
         for (float& factor : factors) factor *= factor_scale;
         state.bias /= initial.header.value_scale;
         state.factor_accumulator += values.warm_factor_accumulator;

@@ -57,6 +57,11 @@ struct RowState {
     packed_scalars = (packed_scalars & kUpperHalf) | std::bit_cast<uint32_t>(value) >> 16;
   }
 
+  // In a committed model, an item's vector is its factors times this (model/trends/item_trend.h).
+  // It replaces bias_accumulator, which plays do not use and which is otherwise never negative.
+  float GetTrendScale() const { return bias_accumulator < 0 ? -bias_accumulator : 1; }
+  void SetTrendScale(float scale) { bias_accumulator = -scale; }
+
   float bias;                // Always 0 for plays.
   uint32_t packed_scalars;   // Two floats, truncated to their upper halves.
   float factor_accumulator;  // The factors' step size decreases as this sum grows.

@@ -8,8 +8,6 @@
 #include <utility>
 #include <vector>
 
-#include "model/ranking.h"
-
 namespace dsgd {
 namespace {
 
@@ -21,9 +19,8 @@ double SumValues(const auto& values) { return std::accumulate(values.begin(), va
 
 }  // namespace
 
-void TrackMetricPeak(const proto::model::Ranking& ranking, uint32_t user_count,
+void TrackMetricPeak(std::vector<float> ndcgs, uint32_t user_count,
                      proto::model::Schedule& schedule) {
-  std::vector<float> ndcgs = ComputeUserNdcgs(ranking);
   ndcgs.resize(user_count);
   if (SumValues(ndcgs) >= SumValues(schedule.peak_ndcgs())) {
     schedule.mutable_peak_ndcgs()->Assign(ndcgs.begin(), ndcgs.end());

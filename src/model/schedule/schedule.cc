@@ -13,16 +13,13 @@
 #include "model/linalg/alignment.h"
 #include "model/linalg/basis.h"
 #include "model/objectives/plays.h"
-#include "model/ranking.h"
-#include "model/ranking_bounds.h"
 #include "model/refit.h"
 #include "model/report_statistics.h"
-#include "model/sampled_users.h"
 #include "model/schedule/early_stopping.h"
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/item_affinity.h"
 #include "model/schedule/mean_item.h"
-#include "model/schedule/metric_peak.h"
+#include "model/schedule/ranking_steps.h"
 #include "model/schedule/statistics.h"
 #include "model/schedule/warm_start.h"
 #include "model/training.pb.h"
@@ -235,21 +232,11 @@ void RecordMetrics(const TrainingOptions& options, const DatasetSummary& summary
       schedule.set_mean_rmse(to_rmse(statistics.mean_validation_error()));
     }
   }
-  if (statistics.has_ranking()) {
-    *record.mutable_ranking() =
-        ComputeRankingMetrics(statistics.ranking(), summary.sampled_user_count);
-    schedule.set_ranked_user_count(statistics.ranking().relevant_counts_size());
-    if (options.early_stopping_epochs == 0 && !IsRefit(schedule)) {
-      TrackMetricPeak(statistics.ranking(), CountRankedUsers(summary, /*may_be_kept=*/false),
-                      schedule);
-    }
-  }
-  if (statistics.has_popularity()) {
-    *schedule.mutable_popularity() =
-        ComputeRankingMetrics(statistics.popularity(), summary.sampled_user_count);
-  }
-  if (const auto report = SummarizeValidation(summary, statistics, schedule.value_scale()))
-    schedule.set_report_json(Json(*report).dump());
+  if (schedule.sampled_users().has_scored_pairs())
+    *record.mutable_ranking() = RecordRanking(options, summary, statistics, schedule);
+  if (const auto& sums = statistics.group_errors(); !sums.empty())
+    schedule.set_report_json(
+        Json(SummarizeGroupErrors(summary, sums, schedule.value_scale())).dump());
 }
 
 bool HasNextEpoch(const TrainingOptions& options, const schema::Schedule& schedule) {
@@ -284,6 +271,9 @@ schema::Schedule StartRefit(const TrainingOptions& options, const DatasetSummary
   refit.set_had_core_start_before_refit(validated.has_core_start());
   *refit.mutable_warnings() = validated.warnings();
   refit.set_report_json(validated.report_json());
+  if (validated.has_trend_exponent()) refit.set_trend_exponent(validated.trend_exponent());
+  *refit.mutable_trend_records() = validated.trend_records();
+  refit.set_report_without_trends_json(validated.report_without_trends_json());
   if (validated.has_popularity()) *refit.mutable_popularity() = validated.popularity();
   return refit;
 }
@@ -295,7 +285,7 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   const schema::PassKind finished = schedule.kind();
   const bool stops_early = options.early_stopping_epochs > 0 && !IsRefit(schedule);
   PlanBasisChange(layout, statistics, schedule);
-  RecordMeanItem(statistics, schedule);
+  if (finished != schema::PASS_KIND_EVALUATE) RecordMeanItem(statistics, schedule);
   if (statistics.has_user_biases()) {
     *schedule.mutable_user_biases() = statistics.user_biases();
     *schedule.mutable_item_biases() = statistics.item_biases();
@@ -336,7 +326,8 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   if (finished == schema::PASS_KIND_TRAIN &&
       (HasValidation(options, summary) || summary.holdout_user_fraction > 0) &&
       (evaluates_epoch || !has_next_epoch)) {
-    *schedule.mutable_sampled_users() = PlanRanking(layout, summary, statistics);
+    if (summary.sampled_user_count > 0)
+      PlanRanking(options, summary, statistics, stops_early || !has_next_epoch, schedule);
     return schema::PASS_KIND_EVALUATE;
   }
   if (finished != schema::PASS_KIND_ALIGN) {
@@ -376,6 +367,7 @@ FoldInWeights DescribeFoldIn(const TrainingOptions& options, const DatasetSummar
 TrainingOptions DescribeOptions(const TrainingOptions& options, const DatasetSummary& summary,
                                 const schema::Schedule& schedule) {
   TrainingOptions resolved = ResolveOptions(options, summary, schedule.warm_start().share());
+  if (schedule.has_trend_exponent()) resolved.trend_exponent = schedule.trend_exponent();
   if (schedule.has_refit_learning_rate()) resolved.learning_rate = schedule.refit_learning_rate();
   if (schedule.has_refit_regularization())
     resolved.regularization = schedule.refit_regularization();
@@ -424,6 +416,10 @@ PassSpec CreateNextPass(const TrainingOptions& options, const DatasetSummary& su
   DSGD_CHECK(!finished.is_final);
   auto schedule = ParseProto<schema::Schedule>(finished.parameters);
   const auto merged = ParseProto<schema::Statistics>(statistics);
+  if (IsScoringPairs(schedule)) {
+    RecordScoredPairs(trained, merged, schedule);
+    return CreatePass(options, summary, finished.index + 1, schedule.kind(), schedule);
+  }
   RecordMetrics(options, trained, merged, schedule);
   const schema::PassKind kind = PlanNextPass(options, trained, merged, schedule);
   if (kind == schema::PASS_KIND_FINAL || kind == schema::PASS_KIND_PREPARE_REFIT) {
@@ -468,6 +464,12 @@ TrainingProgress DescribeProgress(const TrainingOptions& options, const PassSpec
     progress.refit_validation = DescribeValidation(schedule.refit_validation());
   if (schedule.has_popularity()) progress.popularity = DescribeRanking(schedule.popularity());
   if (!schedule.report_json().empty()) Json::parse(schedule.report_json()).get_to(progress.report);
+  if (options.trend_exponent || schedule.has_trend_exponent())
+    progress.trend_exponent = options.trend_exponent.value_or(schedule.trend_exponent());
+  for (const schema::TrendRecord& record : schedule.trend_records())
+    progress.trend_validations.push_back({record.exponent(), DescribeRanking(record.ranking())});
+  if (const std::string& report = schedule.report_without_trends_json(); !report.empty())
+    Json::parse(report).get_to(progress.report_without_trends.emplace());
   return progress;
 }
 

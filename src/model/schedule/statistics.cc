@@ -9,6 +9,7 @@
 #include "model/sampled_users.h"
 #include "model/schedule/bias_sums.h"
 #include "model/training.pb.h"
+#include "model/validation/popularity.h"
 
 namespace dsgd {
 namespace {
@@ -55,17 +56,13 @@ void AddStatistics(const proto::model::Statistics& addend, proto::model::Statist
   MergeRankedUsers(addend, sum);
   AddSums(addend.group_errors(), *sum.mutable_group_errors());
   sum.mutable_popular_items()->MergeFrom(addend.popular_items());
-  if (addend.has_ranking()) MergeRanking(addend.ranking(), *sum.mutable_ranking());
+  MergeRankings(addend, sum);
   if (addend.has_popularity()) MergeRanking(addend.popularity(), *sum.mutable_popularity());
   if (addend.has_head()) *sum.mutable_head() = addend.head();
   AddSums(addend.user_errors(), *sum.mutable_user_errors());
   AddSums(addend.user_pair_counts(), *sum.mutable_user_pair_counts());
   if (addend.has_previous_model())
     AddStatistics(addend.previous_model(), *sum.mutable_previous_model());
-}
-
-void SortPopularItems(proto::model::Statistics& statistics) {
-  std::ranges::sort(*statistics.mutable_popular_items(), {}, &proto::model::PopularItem::key);
 }
 
 }  // namespace
@@ -76,8 +73,7 @@ std::string MergeStatistics(std::span<const std::string_view> statistics) {
   for (const std::string_view encoded : statistics.subspan(1)) {
     AddStatistics(ParseProto<proto::model::Statistics>(encoded), sum);
   }
-  SortPopularItems(sum);
-  if (sum.has_previous_model()) SortPopularItems(*sum.mutable_previous_model());
+  std::ranges::sort(*sum.mutable_popular_items(), {}, &proto::model::PopularItem::key);
   return sum.SerializeAsString();
 }
 

@@ -50,11 +50,13 @@ ItemTrend ItemTrend::Compute(const RecencySums& item, const RecencySums& all_ite
           ComputeLevel(IncludeLaterPairs(item), IncludeLaterPairs(all_items), kLaterPairWeight)};
 }
 
-float ComputeTrendScale(TrendLevel level, double exponent) {
-  const double logarithm = level * exponent / kTrendLevelsPerOctave;
-  const double octaves = std::floor(logarithm);
-  return static_cast<float>(
-      std::ldexp(ComputeExp2(logarithm - octaves), static_cast<int>(octaves)));
+TrendScales::TrendScales(double exponent) {
+  for (int level = INT8_MIN; level <= INT8_MAX; ++level) {
+    const double logarithm = level * exponent / kTrendLevelsPerOctave;
+    const double octaves = std::floor(logarithm);
+    scales_[static_cast<uint8_t>(level)] =
+        static_cast<float>(std::ldexp(ComputeExp2(logarithm - octaves), static_cast<int>(octaves)));
+  }
 }
 
 }  // namespace dsgd

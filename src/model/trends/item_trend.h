@@ -2,6 +2,7 @@
 // scale each item's vector by a power of it. journal/design/item-trends.md has the measurements.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 namespace dsgd {
@@ -29,7 +30,15 @@ struct ItemTrend {
   TrendLevel committed = 0;
 };
 
-// Returns the trend to the power `exponent`, with the same bits on every machine.
-float ComputeTrendScale(TrendLevel level, double exponent);
+// Each trend to the power `exponent`, with the same bits on every machine.
+class TrendScales {
+ public:
+  explicit TrendScales(double exponent);
+
+  float GetScale(TrendLevel level) const { return scales_[static_cast<uint8_t>(level)]; }
+
+ private:
+  std::array<float, UINT8_MAX + 1> scales_{};
+};
 
 }  // namespace dsgd

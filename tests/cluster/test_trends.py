@@ -1,0 +1,188 @@
+"""Items of plays are scaled by a power of their trend."""
+
+import json
+
+import dsgd
+import numpy as np
+import pandas as pd
+import pyarrow.parquet as pq
+import pytest
+from support.gate_jobs import GatedModel, create_genre_log, get_check, list_nightly_options
+from support.local_cluster import run_dsgd, run_dsgd_json
+from support.markets import format_day, list_night_options
+
+LAST_DAY = 11
+PLAYS = ["--objective=plays", "--rank=16", "--epochs=6"]
+NIGHT = [*PLAYS, *list_night_options(LAST_DAY, LAST_DAY + 1)]
+SAMPLE = ["--refit", "--validation-user-fraction=0.25"]
+
+
+def create_release_log():
+    """Returns 15 days of plays, of which 40% are of the 20 items released on each of 3 days."""
+    rows = create_genre_log(3000, 1000, 150_000, 15)
+    generator = np.random.default_rng(1)
+    releases = rows.time.dt.day - generator.integers(3, size=len(rows))
+    is_release = generator.random(len(rows)) < 0.4
+    return rows.assign(
+        item_id=rows.item_id.mask(is_release, 2000 + 20 * releases + rows.item_id % 20)
+    )
+
+
+@pytest.fixture(scope="module")
+def log(tmp_path_factory):
+    path = tmp_path_factory.mktemp("trends") / "log"
+    create_release_log().to_parquet(path, index=False)
+    return path
+
+
+def train_model(log, output, *options):
+    status = run_dsgd_json("train", log, *options, "--output", output)
+    return status, pd.read_parquet(output / "items.parquet").set_index("id").sort_index()
+
+
+def compute_trends(rows, has_later_rows):
+    """Follows docs/model.md."""
+    ages = LAST_DAY + 1 - rows.groupby(["item_id", "user_id"]).time.min().dt.day
+    ages = ages[ages >= (0 if has_later_rows else 1)]
+    weights = ages.map({0: 16, 1: 8} | dict.fromkeys(range(2, 8), 1)).fillna(0)
+    items = weights.groupby("item_id").agg(["sum", "size"])
+    return (items["sum"] + weights.max()) / (items["size"] * weights.mean() + weights.max())
+
+
+@pytest.mark.parametrize("options", [[], ["--refit"], ["--half-life=3d", "--grid-size=7"]], ids=str)
+def test_vectors_are_the_trained_ones_times_a_power_of_the_trend(log, tmp_path, options):
+    plain = train_model(log, tmp_path / "plain", *NIGHT, *options, "--trend-exponent=0")[1]
+    items = train_model(log, tmp_path / "scaled", *NIGHT, *options, "--trend-exponent=0.7")[1]
+    trends = compute_trends(pd.read_parquet(log), "--refit" in options)
+    assert trends.max() > 10 * trends.min()
+    assert np.abs(np.log2(items.trend_scale / trends**0.7)).max(skipna=False) < 0.7 / 32 + 1e-6
+    expected = np.stack(plain.features) * items.trend_scale.to_numpy()[:, None]
+    np.testing.assert_allclose(np.stack(items.features), expected, rtol=1e-6)
+    assert "trend_scale" not in plain
+    for name, exponent in {"plain": 0, "scaled": 0.7}.items():
+        assert (
+            json.loads((tmp_path / name / "model.json").read_text())["trend_exponent"] == exponent
+        )
+
+
+@pytest.mark.parametrize("options", [[], ["--refit"], SAMPLE, ["--early-stopping=2"]], ids=str)
+def test_the_chosen_exponent_ranks_the_next_day_better(log, tmp_path, options):
+    status = train_model(log, tmp_path / "chosen", *NIGHT, *options)[0]
+    plain = train_model(log, tmp_path / "plain", *NIGHT, *options, "--trend-exponent=0")[0]
+    validations = {entry["exponent"]: entry["validation"] for entry in status["trend_validations"]}
+    assert list(validations) == [0, 0.125, 0.25, 0.5, 1]
+    assert status["validation"] == validations[status["trend_exponent"]]
+    assert "--early-stopping=2" in options or validations[0] == plain["validation"]
+    next_day = ["--test", log, *list_night_options(LAST_DAY + ("--refit" in options), LAST_DAY + 1)]
+    ndcg, plain_ndcg = (
+        run_dsgd_json("evaluate", tmp_path / name, *next_day)["ndcg_at_10"]
+        for name in ("chosen", "plain")
+    )
+    assert ndcg > 1.2 * plain_ndcg
+
+
+@pytest.mark.parametrize("options", [["--refit"], SAMPLE], ids=str)
+def test_a_hit_of_only_the_held_out_day_chooses_no_trend(tmp_path, options):
+    rows = create_genre_log(3000, 1000, 120_000, LAST_DAY + 1)
+    is_hit = (rows.time == format_day(LAST_DAY)) & (rows.index % 2 == 0)
+    rows.assign(item_id=rows.item_id.mask(is_hit, 980 + rows.user_id % 20)).to_parquet(
+        tmp_path / "log"
+    )
+    status = train_model(tmp_path / "log", tmp_path / "model", *NIGHT, *options)[0]
+    ndcgs = [entry["validation"]["ndcg_at_10"] for entry in status["trend_validations"]]
+    # Those items have a committed trend of about 5, with which the held-out day would score 0.5.
+    assert max(ndcgs) < 1.25 * ndcgs[0]
+
+
+def test_fold_ins_refreshes_and_warm_starts_use_the_trained_vectors(log, tmp_path):
+    results = []
+    for exponent in (0, 1):
+        model, warm = tmp_path / f"model{exponent}", tmp_path / f"warm{exponent}"
+        train_model(log, model, *NIGHT, f"--trend-exponent={exponent}")
+        user = run_dsgd_json("recommend", model, "--fold-in", "3", "2223=2", "2043")["user"]
+        later = ["--time-column=time", f"--since={format_day(LAST_DAY)}"]
+        run_dsgd("refresh", model, log, *later, "--output", tmp_path / f"refresh{exponent}")
+        refreshed = pd.read_parquet(tmp_path / f"refresh{exponent}/users.parquet").sort_values("id")
+        next_night = [*PLAYS[:2], *list_night_options(LAST_DAY + 1, LAST_DAY + 1)]
+        status = train_model(log, warm, *next_night, "--warm-start", model, "--epochs=3")[0]
+        results.append((user["features"], np.stack(refreshed.features), status["digest"]))
+    np.testing.assert_allclose(results[0][0], results[1][0], atol=1e-4)
+    np.testing.assert_allclose(results[0][1], results[1][1], atol=1e-2 * results[0][1].std())
+    assert results[0][2] == results[1][2]
+
+
+def test_a_cluster_trains_publishes_and_imports_the_same_model(shared_cluster, log, tmp_path):
+    local, items = train_model(log, tmp_path / "local", *NIGHT, *SAMPLE)
+    published = tmp_path / "published"
+    job = ["submit", log, "--model=trends", *NIGHT, *SAMPLE, "--wait"]
+    for options in (["--publish", published, "--publish-top-k=5"], ["--regularization=0.9"]):
+        status = shared_cluster.run_json(*job, *options)  # The second has cached partitions.
+        assert status["trend_exponent"] > 0
+    keys = ("digest", "trend_validations", "catalog_coverage", "without_trends")
+    expected = train_model(log, tmp_path / "second", *NIGHT, *SAMPLE, *options)[0]
+    assert [status[key] for key in keys] == [expected[key] for key in keys]
+
+    shared_cluster.run("model", "import", "imported-trends", published)
+    shared_cluster.run("model", "export", "imported-trends", "--output", tmp_path / "exported")
+    for directory in (published, tmp_path / "exported"):
+        assert dsgd.load_factors(directory).metadata["digest"] == local["digest"]
+        actual = pd.read_parquet(directory / "items.parquet").set_index("id").sort_index()
+        pd.testing.assert_frame_equal(actual, items, check_exact=True)
+    users = pd.read_parquet(published / "users.parquet").set_index("id")
+    for row in pd.read_parquet(published / "recommendations.parquet")[:20].itertuples():
+        scores = np.stack(items.features[row.items]) @ users.features[row.id]
+        np.testing.assert_allclose(row.scores, scores, rtol=1e-4)
+    fold_in = ["--fold-in", "3", "2223"]
+    user = shared_cluster.run_json("recommend", "imported-trends", *fold_in)["user"]
+    assert user == run_dsgd_json("recommend", published, *fold_in)["user"]
+
+
+def test_a_damaged_trend_scale_is_detected(log, tmp_path):
+    train_model(log, tmp_path, *NIGHT, "--trend-exponent=1")
+    part = min((tmp_path / "items.parquet").iterdir())
+    column = pq.read_metadata(part).row_group(0).column(3)
+    content = bytearray(part.read_bytes())
+    content[column.data_page_offset + column.total_compressed_size - 3] ^= 1
+    part.write_bytes(content)
+    assert "checksum" in run_dsgd("recommend", tmp_path, "--user=1", expected_exit_code=1).stderr
+
+
+@pytest.mark.parametrize("method", [[], SAMPLE[1:]], ids=str)
+def test_the_gate_compares_models_without_their_trends(shared_cluster, tmp_path, method):
+    rows = create_release_log()
+    checks = []
+    for exponents in ([0, 0, 0], [1, 0, 0.5]):
+        model = GatedModel(shared_cluster, tmp_path / "log")
+        for day, exponent in enumerate(exponents, 12):
+            options = [*list_nightly_options(day, 10), *method, f"--trend-exponent={exponent}"]
+            status = model.commit(rows, *options, "--epochs=4")
+        checks.append([c for c in status["checks"] if c["name"] not in ("trend", "refit")])
+    assert checks[0] == checks[1]
+    assert get_check(status, "regression")["outcome"] == "passed"
+    assert get_check(status, "trend")["value"] < -0.2
+
+
+def test_the_gate_refuses_a_harmful_exponent(shared_cluster, tmp_path):
+    model = GatedModel(shared_cluster, tmp_path / "log")
+    stationary = create_genre_log(3000, 1000, 150_000, 15)
+    model.expect_refusal("trend", stationary, *list_nightly_options(14, 10), "--trend-exponent=2")
+
+
+def test_python_sets_the_exponent(log, tmp_path):
+    options = {"objective": "plays", "rank": 4, "time_column": "time", "until": "2026-03-10"}
+    dsgd.train(log, output=tmp_path, trend_exponent=0.5, **options)
+    assert dsgd.load_factors(tmp_path).metadata["trend_exponent"] == 0.5
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ([*NIGHT, "--trend-exponent=-1"], "must be from 0 to 2, got -1"),
+        ([*NIGHT, "--trend-exponent=nan"], "nan"),
+        ([*NIGHT[1:], "--trend-exponent=1"], "needs the objective plays"),
+        ([*PLAYS, "--time-column=time", "--trend-exponent=1"], "--until or --validation-after"),
+    ],
+)
+def test_an_unusable_exponent_is_refused(log, tmp_path, options, message):
+    result = run_dsgd("train", log, *options, "--output", tmp_path, expected_exit_code=2)
+    assert message in result.stderr
