@@ -92,7 +92,7 @@ Pass `--force-ingest` in a benchmark of ingest.
 
 The files stay after the job, so **the workers' disks hold copies of the ratings**. A worker keeps the segments of at
 most four ingests, and only the newest for the same input and options. It deletes the least recently used ones to stay
-within `segment_cache_bytes` of [node.json](../../docs/operations.md#nodejson), and to leave as much space free as they take. Blobs
+within `segment_cache_bytes` of [node.json](../../docs/operations.md#nodejson), to leave as much space free as they take, and to leave [room for the job's version](night-disk.md). Blobs
 have priority: one that finds the disk full deletes all stored segments. A new release deletes them too.
 
 `model delete` deletes all segments but those of the remaining versions and of the running job. A worker does the same whenever

@@ -21,6 +21,7 @@ std::vector<Digest> StoreVersion(StorageCluster& cluster,
         task_durations.contains(index) ? task_durations.at(index) : 20ms;
   }
   std::vector<Digest> digests;
+  digests.reserve(size_t{kShardsPerSegment} * kWorkerCount);
   for (int shard = 0; shard < kShardsPerSegment * kWorkerCount; ++shard) {
     digests.push_back(cluster.Store(
         std::to_string(shard), {GetWorker(shard), GetWorker(shard + 1), GetWorker(shard + 2)}));

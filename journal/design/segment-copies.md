@@ -1,0 +1,42 @@
+# The copies to the standbys
+
+**Problem.** No block may train before three workers have its segment. With 5.9M users and 406M pairs per worker, the copies took 19 s on 8 machines and 34 s on 128,
+where the median worker needed 11 s. In one night they also stalled a worker's event loop for over 1 s, so that the leader declared it dead.
+
+## Roofline
+
+A worker receives two segments, 2.6 to 3.1 GB in a cold job, and sends at least one. Most hosts moved 200 to 370 MB/s each way. About ten of 128 lost half of their
+CPU time to other tenants under network load, and moved about 105 MB/s: 25 s. One sent only 30 to 70 MB/s, and its standbys finished last. Those two already
+took half of the parts from each other, so the slow owner sent each part once. dsgd's own code used 3% of the cores, and the tunnels and the kernel most of the rest.
+So the slowest link is the limit, and only fewer bytes, an earlier start or smaller segments near slow hosts can shorten the phase.
+
+## The stall
+
+In the first 2 s of that night's copies, the stalled worker's link carried under 90 MB/s. The event loop allocated all buffers of a copy at once, by one `mremap` for each cached huge page.
+Meanwhile four threads touched new pages for the rows, at 3 s per GB, in the mapping that those cached pages came from. Each `mremap` must wait for the faults in its memory area.
+This cause is inferred from the samples and the code. It was not reproduced: a single machine recycles its pages, whose faults are then 20 times as fast.
+
+## Changes
+
+| Change | Its own effect |
+|---|---|
+| Parts are encoded and decoded on up to four threads of their own, which allocate each buffer at its first part | The event loop neither maps nor touches a segment's pages. The threads of training would delay each part of a repair by a task |
+| Reserved pages are touched in mappings of their own, with a gap between mappings | No `mremap` waits for those faults. Not measured alone |
+| Slices of 32 KiB are compressed with zstd at level 1, instead of dropping the byte positions that are 0 | A cold job's segment takes 86 MB instead of 115, and a night's 240 instead of 278 |
+| Within a part, compression of a buffer ends at the first slice that loses less than an eighth | Compressing all would give 83 and 222 MB, at 2 ns per byte |
+| A night touches as many bytes as its snapshot has while it reads the new day | Calculated: 1 s. New pages took 7.7 of the merge's 62 core-seconds, and reading leaves half of the cores idle |
+
+The sizes are of one of three segments of `synthetic:users=900000,items=1500000,days=30`, computed from its stored files. Text ids shrink to 0.44, counts to 0.13, routes to 0.06 and blocks to 0.95.
+The target has fewer items per user, so its calculated saving is 15%, or 4 s on a slow host. With four workers on four busy cores, where bytes are free, the phase took 1.2 s instead of 0.8, in one run each.
+
+## Not built
+
+| Option | Calculated effect | Why not |
+|---|---|---|
+| Send each stripe to the probable standbys once it is built | 2 s: the 3 to 4 s until ingest ends, on hosts that lack CPU time then too | A second protocol for copies, beside the recovery of ingest |
+| Train the first user epoch while the blocks arrive | Up to 15 s | One crash would lose ratings that finished blocks depend on, against P4 |
+| Start the passes that train nothing without the slowest standby | None | It must then run them, or fetch rows that are larger than the ratings |
+| Standbys read the previous item rows from their own shards | 0.4 GB of 4 | They would verify 4 GB of shards for those, and columns change between nights |
+| Transpose the bytes of rows and words before compression | 2% of the bytes | Ids gained 0.02 of their size |
+| Keep freed pages for the whole job | Under 1 core-second per GB | The kernel that we inspected returns a free page to its host only after 60 s. Until then a huge page costs 0.1 s per GB, about as much as moving it |
+| Keep them between jobs | About 4 s | A worker would hold 14 GB for a day |
