@@ -144,7 +144,8 @@ uint32_t CountSegmentWorkers(std::span<const uint32_t> speeds) {
 
 Grid PlanSegments(uint32_t grid_size, std::span<const uint32_t> speeds, uint32_t replica_count) {
   const auto worker_count = static_cast<uint32_t>(speeds.size());
-  if (worker_count == 0 || worker_count >= grid_size || speeds.front() == 0) {
+  if (worker_count == 0 || speeds.front() == 0 ||
+      std::cmp_greater_equal(std::ranges::find(speeds, 0U) - speeds.begin(), grid_size)) {
     return {grid_size, std::min(grid_size, worker_count)};
   }
   const bool is_scaled = grid_size >= kMinScaledStripeCount * worker_count;

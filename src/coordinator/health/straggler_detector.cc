@@ -120,7 +120,8 @@ std::vector<Straggler> StragglerDetector::DetectStragglers(const Input& input) {
           input.estimate.remaining_sub_epochs * cost.elapsed_seconds / cost.progress;
       const double saved_seconds =
           lost_fraction * (remaining_seconds - kCopyPerIngestSecond * ingest_seconds);
-      is_worthwhile |= std::min(recent_seconds, saved_seconds) >= stall_seconds;
+      is_worthwhile |= std::min(recent_seconds, saved_seconds) >=
+                       std::max(stall_seconds, input.estimate.join_seconds);
     } else {
       // Ingest is expected to last as long again, and a restart repeats the time that was not lost.
       if (lost_seconds < std::max(stall_seconds, cost.elapsed_seconds - lost_seconds)) continue;

@@ -19,6 +19,7 @@ struct ProgressEstimate {
   // Empty before the attempt's first pass.
   std::optional<double> ingest_seconds;
   double remaining_sub_epochs = 0;
+  double join_seconds = 0;  // As EstimateJoinSeconds.
 };
 
 struct Straggler {

@@ -201,7 +201,8 @@ class JobRun::State {
     const auto ingest_ms = static_cast<double>(state_.elapsed_ms().at(RunState::INGEST));
     return {.ingest_seconds = ingest_ms / 1e3 / state_.attempt(),
             .remaining_sub_epochs = remaining_epochs * ParseSummary(state_).grid_size -
-                                    attempt_->passes.CountUncommittedSubEpochs(state_)};
+                                    attempt_->passes.CountUncommittedSubEpochs(state_),
+            .join_seconds = EstimateJoinSeconds(*spec_, state_, monitor_)};
   }
 
   // Events

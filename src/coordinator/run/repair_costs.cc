@@ -22,8 +22,18 @@ constexpr double kCommitSourceCount = 4;
 constexpr double kRereadPairsPerSecond = 8e6;
 constexpr Duration kMaxSilenceTimeout = std::chrono::seconds(90);  // Far below kProgressTimeout.
 
-// Returns the time in which one worker receives the rows of all its segments, or 0 if no rate has
-// been measured.
+// The worker's part of the attempt is repeated, without its cache.
+double EstimateIngestLossSeconds(const JobRunSpec& spec, const RunState& state, int64_t unix_ms) {
+  const uint64_t cached_pair_count = spec.reuses_segments && spec.gate.previous
+                                         ? spec.gate.previous->metadata.dataset.rating_count
+                                         : 0;
+  return static_cast<double>(unix_ms - state.attempt_started_at_ms()) / 1e3 +
+         static_cast<double>(cached_pair_count) / state.placement().nodes_size() /
+             kRereadPairsPerSecond;
+}
+
+}  // namespace
+
 double EstimateJoinSeconds(const JobRunSpec& spec, const RunState& state,
                            const WorkerView& workers) {
   std::vector<double> rates;
@@ -37,18 +47,6 @@ double EstimateJoinSeconds(const JobRunSpec& spec, const RunState& state,
   const uint64_t row_bytes = (summary.user_count + summary.item_count) * GetRowBytes(spec.options);
   return share * static_cast<double>(row_bytes) / ComputeMedian(std::move(rates));
 }
-
-// The worker's part of the attempt is repeated, without its cache.
-double EstimateIngestLossSeconds(const JobRunSpec& spec, const RunState& state, int64_t unix_ms) {
-  const uint64_t cached_pair_count = spec.reuses_segments && spec.gate.previous
-                                         ? spec.gate.previous->metadata.dataset.rating_count
-                                         : 0;
-  return static_cast<double>(unix_ms - state.attempt_started_at_ms()) / 1e3 +
-         static_cast<double>(cached_pair_count) / state.placement().nodes_size() /
-             kRereadPairsPerSecond;
-}
-
-}  // namespace
 
 Duration ComputeSilenceTimeout(const JobRunSpec& spec, const RunState& state,
                                const WorkerView& workers, uint64_t incarnation, int64_t unix_ms) {

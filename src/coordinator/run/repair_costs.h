@@ -9,6 +9,11 @@
 
 namespace dsgd {
 
+// Returns the time in which one worker receives the rows of all its segments, or 0 if no rate has
+// been measured.
+double EstimateJoinSeconds(const JobRunSpec& spec, const RunState& state,
+                           const WorkerView& workers);
+
 // Returns how long the job waits for a worker that has fallen silent: half of what its loss would
 // cost. Most stalls are far shorter than that, and a silent crash costs at most half as much again.
 Duration ComputeSilenceTimeout(const JobRunSpec& spec, const RunState& state,

@@ -25,16 +25,20 @@ constexpr double kMaxOmittedFraction = 0.08;  // Of the total speed.
 // A job's memory may exceed that of the previous version by this part.
 constexpr uint64_t kGrowthDivisor = 20;
 
-// Omits all slow workers or none, since any that remained would still set the pace.
-void OmitSlowWorkers(std::vector<Node>& workers) {
-  if (workers.size() < kMinWorkersForOmission) return;
+// Removes and returns all slow workers or none, since any that remained would still set the pace.
+std::vector<Node> ExtractSlowWorkers(std::vector<Node>& workers) {
+  if (workers.size() < kMinWorkersForOmission) return {};
   std::vector<double> speeds(workers.size());
   std::ranges::transform(workers, speeds.begin(), &Node::speed);
   const double min_speed = kSlowSpeedRatio * ComputeMedian(speeds);
   double slow_total = 0;
   for (const double speed : speeds) slow_total += speed < min_speed ? speed : 0;
-  if (slow_total > kMaxOmittedFraction * std::reduce(speeds.begin(), speeds.end())) return;
-  std::erase_if(workers, [&](const Node& worker) { return worker.speed() < min_speed; });
+  if (slow_total > kMaxOmittedFraction * std::reduce(speeds.begin(), speeds.end())) return {};
+  const auto slow = std::ranges::stable_partition(
+      workers, [&](const Node& worker) { return worker.speed() >= min_speed; });
+  std::vector<Node> slow_workers(slow.begin(), slow.end());
+  workers.erase(slow.begin(), slow.end());
+  return slow_workers;
 }
 
 JobSize AddJobProperties(const JobRunSpec& spec, JobSize size) {
@@ -155,10 +159,18 @@ std::vector<Node> SelectIngestWorkers(std::vector<Node> workers, bool requires_e
       std::ranges::adjacent_find(workers, std::not_equal_to(), &Node::speed) == workers.end();
   if (requires_equal_segments || (are_speeds_equal && GetMinSpareCount(workers.size()) == 0)) {
     for (Node& worker : workers) worker.clear_speed();
-  } else {
-    OmitSlowWorkers(workers);
-    std::ranges::rotate(workers, workers.begin() + GetMinSpareCount(workers.size()));
+    return workers;
   }
+  std::vector<Node> slow_workers = ExtractSlowWorkers(workers);
+  if (GetMaxWorkersPerHost(workers) > 1) slow_workers.clear();  // ArrangeSharedHosts reorders them.
+  const size_t slow_count = slow_workers.size();
+  const size_t spare_count =
+      std::max<size_t>(slow_count, GetMinSpareCount(workers.size() + slow_count));
+  std::ranges::rotate(workers,
+                      std::next(workers.begin(), static_cast<ptrdiff_t>(spare_count - slow_count)));
+  if (slow_count == 0) return workers;
+  std::ranges::move(slow_workers, std::back_inserter(workers));
+  for (Node& spare : std::views::drop(workers, workers.size() - spare_count)) spare.clear_speed();
   return workers;
 }
 

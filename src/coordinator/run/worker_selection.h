@@ -11,10 +11,11 @@
 
 namespace dsgd {
 
-// Returns the workers of an ingest, in the ring order of `workers`. In a large cluster the fastest
-// come last and become spares, since they can take any position. A few slow ones are left out and
-// serve as spares, because each worker must receive nearly all item rows, however few stripes it
-// has. The speeds are 0 if they change nothing, or with `requires_equal_segments`.
+// Returns the workers of an ingest, in the ring order of `workers`. The spares come last. A few
+// slow workers become spares, because each worker must receive nearly all item rows, however few
+// stripes it has. They still take part in ingest, which needs their cached partitions. A large
+// cluster's other spares are the fastest, since they can take any position. The speeds are 0 if
+// they change nothing, or with `requires_equal_segments`.
 std::vector<proto::job::Node> SelectIngestWorkers(std::vector<proto::job::Node> workers,
                                                   bool requires_equal_segments);
 

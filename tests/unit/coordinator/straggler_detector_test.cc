@@ -101,6 +101,12 @@ TEST_F(StragglerDetectorTest, FindsASlowProcessorEvenWithAFullCpuShare) {
   EXPECT_THAT(FindStragglers(1.2), ElementsAre(kSlowNode));
 }
 
+TEST_F(StragglerDetectorTest, KeepsAWorkerThatHasCostLessThanTheJoinOfItsSuccessor) {
+  workers_[kSlowNode].utilization = 1;
+  estimate_.join_seconds = 40;
+  EXPECT_THAT(FindStragglers(), IsEmpty());
+}
+
 TEST_F(StragglerDetectorTest, FindsASlowWorkerInAJobThatIsBoundByLatency) {
   SetAllWorkers({.utilization = 0.05});
   workers_[kSlowNode].utilization = 0.25;

@@ -16,11 +16,25 @@ std::vector<proto::job::Node> MakeWorkers(size_t fast_count, size_t slow_count,
   return workers;
 }
 
+// Expects every worker to take part in ingest, since it may have cached partitions.
+uint32_t CountSegments(const std::vector<proto::job::Node>& workers, uint32_t grid_size) {
+  Placement placement;
+  for (const auto& node : SelectIngestWorkers(workers, false)) *placement.add_nodes() = node;
+  EXPECT_EQ(placement.nodes_size(), workers.size());
+  return PlanGrid(placement, grid_size, 3).segment_count;
+}
+
 TEST(WorkerSelection, OmitsOnlyAFewClearlySlowWorkersOfALargeCluster) {
-  EXPECT_EQ(SelectIngestWorkers(MakeWorkers(58, 6), false).size(), 58);
-  EXPECT_EQ(SelectIngestWorkers(MakeWorkers(58, 6, 70), false).size(), 64);
-  EXPECT_EQ(SelectIngestWorkers(MakeWorkers(32, 32), false).size(), 64);
-  EXPECT_EQ(SelectIngestWorkers(MakeWorkers(7, 1), false).size(), 8);
+  EXPECT_EQ(CountSegments(MakeWorkers(58, 6), 1024), 58);
+  EXPECT_EQ(CountSegments(MakeWorkers(58, 6), 64), 58);
+  EXPECT_EQ(CountSegments(MakeWorkers(58, 6, 70), 1024), 64);
+  EXPECT_EQ(CountSegments(MakeWorkers(32, 32), 1024), 64);
+  EXPECT_EQ(CountSegments(MakeWorkers(7, 1), 1024), 8);
+}
+
+TEST(WorkerSelection, SlowWorkersCountAsTheSparesOfALargeCluster) {
+  EXPECT_EQ(CountSegments(MakeWorkers(118, 10), 2816), 118);
+  EXPECT_EQ(CountSegments(MakeWorkers(127, 1), 2816), 126);
 }
 
 TEST(WorkerSelection, EqualSegmentsUseEveryWorkerAndNoSpeed) {
