@@ -83,6 +83,9 @@ TEST(IngestCrash, AStandbyIgnoresAStaleRatingsReplyWhileItsSegmentIsRebuilt) {
   ExpectScriptToPass(
       [](Script& script) {
         SimulatedLinks& links = script.cluster.links;
+        // The other standby gets no copy either, so that the segment is lost.
+        script.WaitUntil([&] { return script.history.IsTraining(); }, "the first placement");
+        script.faults.CutOffFor({"worker-2"}, {"worker-0"}, 60s);
         const uint64_t reply_generation = WaitForRatingsReply(script, links.on_send).generation();
         const auto blocked_link = links.blocked.emplace("worker-2", "worker-1");
         script.faults.CutOffFor({"worker-2"}, script.cluster.meta_names, 60s);
