@@ -177,6 +177,21 @@ void PlanRounding(const DatasetSummary& summary, double penalty_scale, SolverPar
       static_cast<float>(std::sqrt(sqrt_count * std::sqrt(mean_count)) / kReferenceLevelCount);
 }
 
+uint32_t GetDefaultEpochs(const DatasetSummary& summary) {
+  // Each side is solved at least three times. The share of a true direction in random rows falls
+  // with their number, so the largest inputs need a fourth solution to amplify it.
+  constexpr uint64_t kLargeTrainingCount = 4'000'000'000;
+  const auto solve_count = static_cast<uint32_t>(GetAffordableEpochs(summary) / 2 + 0.8);
+  // Small inputs gain from averaging several solutions. With a small catalog, the short schedule
+  // ranks new items lower.
+  constexpr uint64_t kMinShortScheduleItems = 100'000;
+  if (solve_count == 3 && summary.item_count >= kMinShortScheduleItems &&
+      SuitsItemStart({.rank = kMaxRank}, summary)) {
+    return kShortScheduleEpochs;
+  }
+  return 2 * (summary.training_count >= kLargeTrainingCount ? 4 : solve_count);
+}
+
 }  // namespace
 
 // Returns the weight of n in an item's m. It keeps a hit from taking a dimension for its own plays,
@@ -224,13 +239,7 @@ bool PlaysObjective::IsEvaluatedValue(double value) const { return value > 0; }
 ValueScale PlaysObjective::GetValueScale(const DatasetSummary& /*summary*/) const { return {}; }
 
 DefaultOptions PlaysObjective::GetDefaultOptions(const DatasetSummary& summary) const {
-  // Each side is solved at least three times. The share of a true direction in random rows falls
-  // with their number, so the largest inputs need a fourth solution to amplify it.
-  constexpr uint64_t kLargeTrainingCount = 4'000'000'000;
-  const auto solve_count = summary.training_count >= kLargeTrainingCount
-                               ? 4
-                               : static_cast<uint32_t>(GetAffordableEpochs(summary) / 2 + 0.8);
-  return {.epochs = 2 * solve_count,
+  return {.epochs = GetDefaultEpochs(summary),
           .epochs_after_core = 2,
           .learning_rate = 1,
           .regularization = GetDefaultRegularization(summary),
