@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <iterator>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -21,6 +22,7 @@
 #include "ingest/memory_limit.h"
 #include "ingest/shuffle/collective.h"
 #include "ingest/shuffle/pipeline.h"
+#include "ingest/shuffle/reduced_shard.h"
 
 namespace dsgd {
 namespace {
@@ -176,6 +178,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
       SendQueuedBundles();
       if (!error_) AdvanceReading();
       if (!error_) AdvanceRound();
+      if (!error_) PrefetchShard();
       if (collective_.GetRetainedByteCount() >
           std::min(spec_.max_retained_bytes, pipeline_->GetSpareByteCount())) {
         StopRetaining();
@@ -302,6 +305,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     if (!listing_version_) {
       pipeline_->AcceptAssignment(assignment);
       listing_version_ = assignment.listing_version();
+      unprefetched_shards_ = pipeline_->PredictOwnShards();
       if (spec_.cache) {
         StartTask(reading_,
                   [wait = CreateNetworkWaiter()](Pipeline& pipeline, const Outbox& outbox) {
@@ -434,22 +438,61 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     const uint64_t max_extra_count =
         pipeline_->GetSpareByteCount() / 2 / (spec_.fetched_versions.task_bytes + 1);
     if (!own_shards_) own_shards_ = pipeline_->ListOwnShards();
+    unprefetched_shards_.clear();
     while (started_shard_count_ < own_shards_->size() && CanStartTask(round_tasks_) &&
            round_tasks_.running_count <= max_extra_count) {
-      FetchShard((*own_shards_)[started_shard_count_++]);
+      SendShard((*own_shards_)[started_shard_count_++]);
     }
-    return started_shard_count_ == own_shards_->size() && round_tasks_.running_count == 0;
+    if (started_shard_count_ < own_shards_->size()) return false;
+    reduced_shards_.clear();
+    return round_tasks_.running_count == 0;
   }
 
-  void FetchShard(uint32_t shard) {
-    ++round_tasks_.running_count;
-    callbacks_.fetch_initial_shard(shard, Bind([this, shard](const Buffer& encoded) {
-                                     --round_tasks_.running_count;
-                                     StartTask(round_tasks_,
-                                               [=](Pipeline& pipeline, const Outbox& outbox) {
-                                                 pipeline.SendInitialShard(shard, encoded, outbox);
-                                               });
-                                   }));
+  // One shard at a time leaves the threads to the rounds.
+  void PrefetchShard() {
+    if (unprefetched_shards_.empty() || prefetching_.running_count > 0 ||
+        !shuffle::ShouldReduceShard(spec_, reduced_bytes_))
+      return;
+    const uint32_t shard = unprefetched_shards_.back();
+    unprefetched_shards_.pop_back();
+    const auto result = std::make_shared<shuffle::ReducedShard>();
+    StartShardTask(
+        prefetching_, shard,
+        [result](Pipeline& pipeline, const Buffer& encoded, const Outbox&) {
+          *result = shuffle::ReduceShard(encoded, pipeline.GetSpec());
+        },
+        [this, shard, result] {
+          reduced_bytes_ += result->encoded.size();
+          if (!own_shards_) reduced_shards_[shard] = std::move(*result);
+        });
+  }
+
+  void SendShard(uint32_t shard) {
+    const auto send = [shard](Pipeline& pipeline, const Buffer& encoded, const Outbox& outbox) {
+      pipeline.SendInitialShard(shard, encoded, outbox);
+    };
+    const auto reduced = reduced_shards_.extract(shard);
+    if (!reduced || reduced.mapped().max_user_hash < pipeline_->GetMaxSampledHash())
+      return StartShardTask(round_tasks_, shard, send, [] {});
+    StartTask(round_tasks_,
+              [send, encoded = reduced.mapped().encoded](Pipeline& pipeline, const Outbox& outbox) {
+                send(pipeline, encoded, outbox);
+              });
+  }
+
+  // Fetches `shard` for `task`. The fetch counts as a task of `group`.
+  void StartShardTask(TaskGroup& group, uint32_t shard,
+                      const std::function<void(Pipeline&, const Buffer&, const Outbox&)>& task,
+                      const std::function<void()>& on_success) {
+    ++group.running_count;
+    callbacks_.fetch_initial_shard(
+        shard, Bind([this, &group, task, on_success](const Buffer& encoded) {
+          --group.running_count;
+          StartTask(
+              group,
+              [=](Pipeline& pipeline, const Outbox& outbox) { task(pipeline, encoded, outbox); },
+              on_success);
+        }));
   }
 
   void StartReduction() {
@@ -544,6 +587,11 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   std::optional<std::vector<uint32_t>> own_shards_;
   size_t started_shard_count_ = 0;
 
+  TaskGroup prefetching_;
+  std::vector<uint32_t> unprefetched_shards_;
+  std::map<uint32_t, shuffle::ReducedShard> reduced_shards_;
+  uint64_t reduced_bytes_ = 0;
+
   std::optional<Error> error_;
   bool is_advance_scheduled_ = false;
   bool is_stopped_ = false;
@@ -553,6 +601,8 @@ void Ingest::State::Start() {
   // The memory is released on the loop, since every other thread may be waiting for it.
   const auto release = Bind([this] {
     collective_.StopRetaining();
+    unprefetched_shards_.clear();
+    reduced_shards_.clear();
     pipeline_->GetCache().DropSnapshot();
   });
   pressure_handler_ = AddMemoryPressureHandler([&loop = loop_, release] { loop.Post(release); });

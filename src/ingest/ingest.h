@@ -105,6 +105,7 @@ struct IngestCallbacks {
   // Delivers `packet` to Ingest::Receive on another worker, reliably and in order. A worker sends
   // to O(sqrt(worker_count)) peers when worker_count is large.
   std::function<void(uint32_t worker, Packet packet, std::function<void()> on_delivered)> send;
+  // A second call for one shard may cancel the first.
   std::function<void(uint32_t shard, std::function<void(Buffer)> on_fetched)> fetch_initial_shard;
   // With IngestSpec::cache. It delivers, in bounded time, any number of snapshots of earlier
   // ingests with the same seed and validation fraction. Their content must have been verified.

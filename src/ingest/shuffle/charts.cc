@@ -3,6 +3,7 @@
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 #include "ingest/shuffle/group_counts.h"
@@ -41,38 +42,47 @@ std::vector<uint64_t> ListChartPairs(const RatingGroup& users, const SharedIdTab
   return keys;
 }
 
+struct ChartEntry {
+  std::string_view id;
+  uint64_t score;
+};
+
+void AppendEntry(const ChartEntry& entry, Chart& chart) {
+  chart.mutable_ids()->append(entry.id);
+  chart.add_id_sizes(entry.id.size());
+  chart.add_scores(entry.score);
+}
+
+std::vector<ChartEntry> ListEntries(const Chart& chart) {
+  RequireValid(chart.id_sizes_size() == chart.scores_size(), kIngestSubject,
+               "number of a chart's scores");
+  std::vector<ChartEntry> entries;
+  entries.reserve(chart.scores_size());
+  ByteReader ids(chart.ids());
+  for (int index = 0; index < chart.scores_size(); ++index)
+    entries.push_back({ids.ReadBytes(chart.id_sizes(index)), chart.scores(index)});
+  return entries;
+}
+
 Chart CreateChart(IdTable& items, std::span<const uint64_t> scores) {
   const IdColumn ids = items.TakeIds();
   TopEntries<ScoredRow> best(kChartLength, {IdType::kString, &ids});
   for (uint32_t row = 0; row < scores.size(); ++row)
     best.Add({static_cast<double>(scores[row]), row});
   Chart chart;
-  for (const ScoredRow& entry : std::move(best).TakeSorted()) {
-    chart.add_ids(ids[entry.row].ToText());
-    chart.add_scores(scores[entry.row]);
-  }
+  for (const ScoredRow& entry : std::move(best).TakeSorted())
+    AppendEntry({ids[entry.row].ToText(), scores[entry.row]}, chart);
   return chart;
 }
 
 void MergeChart(const Chart& added, Chart& sum) {
-  RequireValid(added.ids_size() == added.scores_size() && sum.ids_size() == sum.scores_size(),
-               kIngestSubject, "number of a chart's scores");
   const Chart previous = std::exchange(sum, {});
-  int previous_index = 0;
-  int added_index = 0;
-  const auto is_added_next = [&] {
-    if (previous_index == previous.ids_size()) return true;
-    return added_index < added.ids_size() &&
-           std::pair(previous.scores(previous_index), std::string_view(added.ids(added_index))) <
-               std::pair(added.scores(added_index), std::string_view(previous.ids(previous_index)));
-  };
-  while (sum.ids_size() < std::min<int>(kChartLength, previous.ids_size() + added.ids_size())) {
-    const bool is_added = is_added_next();
-    const Chart& source = is_added ? added : previous;
-    const int index = is_added ? added_index++ : previous_index++;
-    sum.add_ids(source.ids(index));
-    sum.add_scores(source.scores(index));
-  }
+  std::vector<ChartEntry> entries;
+  std::ranges::merge(ListEntries(previous), ListEntries(added), std::back_inserter(entries),
+                     [](const ChartEntry& left, const ChartEntry& right) {
+                       return std::pair(right.score, left.id) < std::pair(left.score, right.id);
+                     });
+  for (const ChartEntry& entry : entries | std::views::take(kChartLength)) AppendEntry(entry, sum);
 }
 
 }  // namespace
@@ -121,9 +131,10 @@ void MergeCharts(const Charts& charts, Charts& sum) {
 ChartIndex::ChartIndex(const Charts& charts,
                        const std::function<std::optional<uint32_t>(const IdView&)>& find_stop) {
   for (int group = 0; group < charts.size(); ++group) {
-    for (int position = 0; position < charts[group].ids_size(); ++position) {
-      if (const auto stop = find_stop(IdView::FromText(charts[group].ids(position))))
+    for (uint32_t position = 0; const ChartEntry& entry : ListEntries(charts[group])) {
+      if (const auto stop = find_stop(IdView::FromText(entry.id)))
         positions_[{static_cast<GroupIndex>(group), *stop}] = position;
+      ++position;
     }
   }
 }

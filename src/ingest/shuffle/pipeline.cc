@@ -72,9 +72,7 @@ void Pipeline::RunRound(size_t round, RoundInput input, const Outbox& outbox) {
   (this->*rounds_[round].run)(input, outbox);
   context_.ReleaseFreeMemoryNearLimit();
   if (!rounds_[round].sends_shards) return;
-  const auto& segment = std::get<SampledSegment>(result_);
-  context_.CheckVersionShuffleMemory(
-      segment.facts, segment.sampled_hashes.empty() ? 0 : segment.sampled_hashes.back());
+  context_.CheckVersionShuffleMemory(std::get<SampledSegment>(result_).facts, GetMaxSampledHash());
 }
 
 void Pipeline::AcceptAssignment(const Assignment& assignment) {
@@ -202,6 +200,16 @@ void Pipeline::GroupReceivedRatings(RoundInput& input, const Outbox& outbox) {
   received.cache = &cache_;
   received.snapshot_bundles = std::move(inbox_->snapshot_bundles);
   Run<GroupRatings>(input, outbox);
+}
+
+uint64_t Pipeline::GetMaxSampledHash() const {
+  const std::vector<uint64_t>& hashes = std::get<SampledSegment>(result_).sampled_hashes;
+  return hashes.empty() ? 0 : hashes.back();
+}
+
+std::vector<uint32_t> Pipeline::PredictOwnShards() const {
+  return shuffle::ListOwnShards(context_.spec,
+                                std::get<ReceivedRatings>(result_).facts.layout.grid);
 }
 
 std::vector<uint32_t> Pipeline::ListOwnShards() const {

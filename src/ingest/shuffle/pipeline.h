@@ -62,8 +62,11 @@ class Pipeline {
 
   // The rounds after kReadRound. The first one takes the read totals as its bundles.
   void RunRound(size_t round, RoundInput input, const Outbox& outbox);
-  // On the loop, once RunRound has ended for the round that sends shards.
+  // On the loop, between AcceptAssignment and the end of kReadRound.
+  std::vector<uint32_t> PredictOwnShards() const;
+  // These two run on the loop, once RunRound has ended for the round that sends shards.
   std::vector<uint32_t> ListOwnShards() const;
+  uint64_t GetMaxSampledHash() const;
   void SendInitialShard(uint32_t index, const Buffer& encoded, const Outbox& outbox);
 
   // Returns the encoded sum of this round's own totals and `child_totals`.

@@ -143,10 +143,11 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
   callbacks.send = std::bind_front(&IngestHost::Send, this, index);
   callbacks.fetch_initial_shard = [this, &slot, shards = ListFetchedShards(context_.definition)](
                                       uint32_t shard, std::function<void(Buffer)> on_fetched) {
+    slot.pending_shards.insert(shard);
     slot.shard_fetches[shard] = context_.worker.blobs.Fetch(
         Digest::ParseHex(shards[shard]),
-        [&slot, on_fetched = std::move(on_fetched)](Buffer content) {
-          ++slot.fetched_shard_count;
+        [&slot, shard, on_fetched = std::move(on_fetched)](Buffer content) {
+          slot.pending_shards.erase(shard);
           on_fetched(std::move(content));
         },
         &context_.executor);
@@ -166,6 +167,8 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
   };
   callbacks.on_finished = [this, &slot](IngestResult result) {
     slot.heap_reservation.reset();
+    slot.shard_fetches.clear();
+    slot.pending_shards.clear();
     merge_reservation_.reset();
     context_.worker.segments.GetRecordingPolicy().RecordSuccess(
         context_.definition.job_id(), context_.definition.model(), context_.worker.loop.GetTime());
@@ -251,9 +254,8 @@ std::vector<std::shared_ptr<SegmentData>> IngestHost::ListSegments() const {
 }
 
 bool IngestHost::IsFetching() const {
-  return std::ranges::any_of(slots_, [](const auto& entry) {
-    return entry.second.fetched_shard_count < entry.second.shard_fetches.size();
-  });
+  return std::ranges::any_of(
+      slots_, [](const auto& entry) { return !entry.second.pending_shards.empty(); });
 }
 
 void IngestHost::DescribeState(proto::job::WorkerStatus& status) const {

@@ -58,7 +58,7 @@ class IngestHost {
     ReleaseHandle heap_reservation;
     ReleaseHandle page_reservation;
     std::map<uint32_t, ReleaseHandle> shard_fetches;
-    size_t fetched_shard_count = 0;
+    std::set<uint32_t> pending_shards;
   };
 
   IngestSpec CreateSpec(uint32_t index) const;

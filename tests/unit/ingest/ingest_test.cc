@@ -11,7 +11,10 @@
 
 #include "base/thread_pool.h"
 #include "decoded_dataset.h"
+#include "ingest/shuffle/reduced_shard.h"
 #include "ingest/shuffle/shard_assignment.h"
+#include "ingest/shuffle/trained_pairs.h"
+#include "ingest/shuffle/user_sample.h"
 #include "model/objectives/objective.h"
 #include "model/pass.h"
 #include "model/shard.h"
@@ -510,6 +513,45 @@ TEST(IngestTest, HoldsTheItemRowsOfAWarmStartAndAComparisonOnce) {
     EXPECT_EQ(stripe.initial_shard.data(), stripe.previous_item_shard.data());
     EXPECT_EQ(stripe.alignment_shard.data(), stripe.previous_item_shard.data());
     EXPECT_EQ(std::ranges::count(buffers, stripe.initial_shard.AsText(), &Buffer::AsText), 1);
+  }
+}
+
+TEST(IngestTest, PrefetchedShardsGiveTheSameComparedUsers) {
+  // The larger shard is reduced to fewer users than the sample has.
+  for (const uint64_t user_count : {2000, 150'000}) {
+    std::vector<uint64_t> ids(user_count);
+    std::iota(ids.begin(), ids.end(), 0);
+    const ShardHeader header{.rank = 4, .row_bytes = static_cast<uint32_t>(RowLayout(4).row_bytes)};
+    std::vector<float> features(4 * user_count);
+    for (size_t index = 0; index < features.size(); ++index) features[index] = index % 97 * 0.01F;
+    const Shard shard = {
+        header, {IdColumn(ids), EncodeFactors(header, features, std::vector<float>(user_count))}};
+    IngestSpec spec = CreateSpec(GenerateRatings({20'000, 2000, 200}, 1),
+                                 {.rank = 4, .grid_size = 1, .validation_fraction = 0.2});
+    spec.needs_initial_users = false;
+    spec.previous_shards = {.first_index = 0, .count = 2, .rank = 4};
+    const auto get_users = [&] {
+      const auto results =
+          SimulatedIngest(spec, 0, {shard.Encode(), shuffle::JoinTrainedPairs({}, UINT64_MAX)})
+              .Run();
+      return results[0].segment->stripes[0].previous_user_shard;
+    };
+    const Buffer prefetched = get_users();
+    EXPECT_GT(Shard::Decode(prefetched).users.ids.size(), 100);
+    spec.needs_initial_users = true;
+    EXPECT_TRUE(prefetched.AsText() == get_users().AsText());
+
+    const shuffle::ReducedShard reduced = shuffle::ReduceShard(shard.Encode(), spec);
+    const ShardTable kept = Shard::Decode(reduced.encoded).users;
+    size_t count = 0;
+    for (const uint64_t id : ids) {
+      if (shuffle::ComputeSampleHash(IdView::FromUnsigned(id)) > reduced.max_user_hash) continue;
+      ASSERT_EQ(kept.ids[count].bits, id);
+      ASSERT_EQ(kept.rows.Slice(count++ * header.row_bytes, header.row_bytes).AsText(),
+                shard.users.rows.Slice(id * header.row_bytes, header.row_bytes).AsText());
+    }
+    EXPECT_EQ(kept.ids.size(), count);
+    EXPECT_EQ(count == user_count, user_count == 2000);
   }
 }
 
