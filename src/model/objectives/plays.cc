@@ -126,6 +126,16 @@ double GetLearningRateShare(double epoch_count) {
   return 1 / (1 + std::max(epoch_count + 1 - kFullRateEpochs, 0.0));
 }
 
+// Returns the share of alpha in the last item epoch of a short schedule. Larger inputs have more
+// tastes per dimension, whose scores for each other's users would otherwise shrink small markets.
+double GetLastItemAlphaShare(const DatasetSummary& summary) {
+  constexpr double kMaxShare = 0.7;
+  constexpr double kMinShare = 0.5;
+  constexpr double kMaxSharePairCount = 1e8;
+  const double size_ratio = static_cast<double>(summary.training_count) / kMaxSharePairCount;
+  return std::clamp(kMaxShare / ComputeFourthRoot(size_ratio), kMinShare, kMaxShare);
+}
+
 // Scales the rows that `solver` reads, so that the mean penalty on all pairs is `penalty_ratio`
 // times the default regularization of a typical row.
 void ScaleFixedRows(const DatasetSummary& summary, double penalty_ratio, SolverParameters& solver) {
@@ -304,7 +314,8 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
         static_cast<float>(mean_divisor / (1 + deviation * deviation));
   }
   const double alpha =
-      penalty_share * GetUnobservedWeight(summary) /
+      (is_short && epoch_count == 3 ? GetLastItemAlphaShare(summary) : 1) *
+      GetUnobservedWeight(summary) /
       (starts_from_items && solver.side == Side::kItems ? GetTasteCompetition(summary) : 1);
   solver.penalties = ScalePenalties(
       schedule.spectrum(),
