@@ -32,6 +32,11 @@ constexpr uint64_t kPackedBytesPerRating = 4;
 constexpr uint64_t kBufferBytes = 64 << 20;
 constexpr double kEncodedStripeCount = 16;  // At once, by one replica.
 constexpr uint64_t kRouteBytesPerStop = 2;
+// Of model/validation/column_ranker.cc.
+constexpr uint64_t kRankingCounterBytesPerUser = 256;
+constexpr uint64_t kScanBytesPerUser = 136;
+constexpr uint64_t kScanBytesPerItem = 36;
+constexpr uint32_t kMaxOwnedSegmentCount = 3;  // After the failure of two neighbours.
 
 uint64_t GetStripeCount(const JobSize& size) {
   return std::max(size.max_stripe_count,
@@ -89,15 +94,21 @@ uint64_t GetPreviousRowBytes(const JobSize& size) {
                                  : GetRowBytes({.rank = size.previous_rank}) + kRowMetadataBytes;
 }
 
-// Returns the bytes that a replica needs only while it ranks the user sample.
+// Returns the bytes that a worker needs only while it ranks the user sample. Only owners rank.
 uint64_t EstimateRankingBytes(const JobSize& size) {
-  const uint64_t row_bytes = GetRowBytes({.rank = size.rank});
-  const uint64_t previous_row_bytes = GetPreviousRowBytes(size);
-  // A user's unpacked rows of both models, and the candidates of two rankings while they are
-  // merged.
-  const uint64_t user_bytes = 4 * std::max(row_bytes, previous_row_bytes) +
-                              2 * std::min(row_bytes, previous_row_bytes) + 2048;
-  return CountSampledUsers(size) * user_bytes;
+  // A user's row is decoded, unpacked and quantized, and each candidate pair has a counter.
+  const auto estimate_user_bytes = [](uint64_t row_bytes) {
+    return row_bytes == 0 ? 0 : row_bytes * 11 / 4 + kRankingCounterBytesPerUser;
+  };
+  const uint64_t user_count = CountSampledUsers(size);
+  if (user_count == 0) return 0;
+  const uint64_t owner_bytes = user_count * (estimate_user_bytes(GetRowBytes({.rank = size.rank})) +
+                                             estimate_user_bytes(GetPreviousRowBytes(size)));
+  const uint64_t owner_count = std::min(size.replicas_per_worker, kMaxOwnedSegmentCount);
+  const uint64_t scan_bytes =
+      user_count * kScanBytesPerUser + size.item_count / size.grid_size * kScanBytesPerItem;
+  return owner_count * owner_bytes +
+         std::min(size.thread_count, owner_count * GetStripeCount(size)) * scan_bytes;
 }
 
 // Returns the bytes of the user sample and of the previous model's rows in one replica.
@@ -110,7 +121,9 @@ uint64_t EstimateSampleBytes(const JobSize& size) {
     pair_count = std::max(pair_count, std::min(size.rating_count, kMaxSampledPairCount));
   }
   if (size.previous_rank > 0) pair_count += std::min(size.rating_count, kMaxSampledPairCount);
-  return EstimateRankingBytes(size) + GetShare(size, pair_count) * sizeof(SampledPair) +
+  // A ranking pass carries the users' rows.
+  return user_count * (GetRowBytes({.rank = size.rank}) + GetPreviousRowBytes(size)) +
+         GetShare(size, pair_count) * sizeof(SampledPair) +
          GetShare(size, user_count + size.item_count) * GetPreviousRowBytes(size);
 }
 
@@ -196,7 +209,7 @@ uint64_t EstimateCoreBytes(const JobSize& size) {
          row_count * (GetRowBytes({.rank = size.rank}) + kRowMetadataBytes);
 }
 
-// Returns the bytes that do not grow with a worker's replicas.
+// Returns the bytes that a worker's replicas share.
 uint64_t EstimateSharedBytes(const JobSize& size) {
   const uint64_t queue_count =
       size.has_user_epochs
@@ -205,8 +218,13 @@ uint64_t EstimateSharedBytes(const JobSize& size) {
   const uint64_t queue_bytes =
       queue_count *
       EstimatePlayQueueBytes(size.rating_count / size.grid_size, size.user_count / size.grid_size);
-  // No pass both trains and ranks.
-  return EstimateCoreBytes(size) + queue_bytes - std::min(queue_bytes, EstimateRankingBytes(size));
+  // No pass both trains and ranks, but a pool keeps some buffers of the rows that have travelled.
+  const uint64_t ranking_bytes = EstimateRankingBytes(size);
+  const uint64_t idle_bytes =
+      EstimateTransitBytes(size, std::min(GetShare(size, size.rating_count), size.item_count)) / 2 *
+      size.replicas_per_worker;
+  return EstimateCoreBytes(size) +
+         std::max(queue_bytes, ranking_bytes - std::min(ranking_bytes, idle_bytes));
 }
 
 uint64_t EstimateReplicaBytes(const JobSize& size) {
@@ -292,8 +310,12 @@ uint64_t EstimateVersionBytes(const JobSize& size) {
 }
 
 uint64_t CountFittingReplicas(const JobSize& size, uint64_t limit_bytes) {
-  return (limit_bytes - std::min(limit_bytes, EstimateSharedBytes(size))) /
-         EstimateReplicaBytes(size);
+  const uint64_t replica_bytes = EstimateReplicaBytes(size);
+  JobSize fitted = size;
+  uint32_t& count = fitted.replicas_per_worker;
+  count = std::min<uint64_t>(limit_bytes / replica_bytes, kMaxGridSize);
+  while (count > 0 && EstimateSharedBytes(fitted) > limit_bytes - count * replica_bytes) --count;
+  return count;
 }
 
 // Such an epoch has no parcels and no checkpoint. A packed home column has under a quarter of its
@@ -312,7 +334,8 @@ uint64_t EstimateWaveMemory(const JobSize& size) {
 SpareMemory EstimateSpareMemory(const JobSize& size, uint64_t limit_bytes) {
   const uint64_t row_bytes = GetSegmentRowBytes(size);
   const uint64_t required_bytes = EstimateReplicaBytes(size) + row_bytes;
-  const uint64_t available_bytes = limit_bytes / size.replicas_per_worker;
+  const uint64_t available_bytes =
+      (limit_bytes - std::min(limit_bytes, EstimateRankingBytes(size))) / size.replicas_per_worker;
   if (available_bytes < required_bytes) return {};
   return {.can_copy_rows = true,
           .parcel_bytes = std::min(row_bytes, available_bytes - required_bytes)};

@@ -105,6 +105,30 @@ TEST(MemoryEstimateTest, CoversMeasuredPeaksOfIngest) {
   }
 }
 
+// A warm, compared job of plays after two crashes, measured likewise.
+TEST(MemoryEstimateTest, IsCloseToMeasuredPeaksOfAComparison) {
+  for (const auto& [rank, thread_count, peak_bytes] :
+       {std::tuple(16U, 2, 450e6), {128U, 8, 915e6}}) {
+    JobSize size = GetJobSize({.grid_size = 64,
+                               .training_count = 58'800'000,
+                               .validation_count = 1'200'000,
+                               .user_count = 967'713,
+                               .item_count = 143'884},
+                              {.objective = Objective::kPlays, .rank = rank});
+    size.worker_count = 6;
+    size.thread_count = thread_count;
+    size.replicas_per_worker = 5;
+    size.previous_rank = rank;
+    size.is_warm_start = size.compares_with_warm_start = true;
+    EXPECT_GT(EstimateWorkerMemory(size).training_bytes, peak_bytes) << rank;
+    EXPECT_LT(EstimateWorkerMemory(size).training_bytes, 1.25 * peak_bytes) << rank;
+    const uint64_t limit_bytes = EstimateWorkerMemory(size).training_bytes;
+    size.replicas_per_worker = 1;
+    EXPECT_EQ(CountFittingReplicas(size, limit_bytes), 5);
+    EXPECT_EQ(CountFittingReplicas(size, limit_bytes - 1), 4);
+  }
+}
+
 TEST(MemoryEstimateTest, CoversRefitTablesAndRatingWeights) {
   JobSize size{40'000'000, 400'000, 100'000, 8, 64, 1};
   const MemoryEstimate plain = EstimateWorkerMemory(size);
