@@ -202,7 +202,7 @@ void IngestHost::LoadSnapshots(uint64_t max_bytes,
         for (const auto& buffers : snapshots) snapshot_bytes_ += shuffle::CountBytes(buffers);
         // Merging needs at least this many further bytes, and reading leaves threads idle.
         merge_reservation_ = ReservePages(
-            snapshot_bytes_, context_.worker.link.GetIdentity().memory_limit_bytes,
+            snapshot_bytes_, context_.worker.link.GetIdentity().memory_limit_bytes / 2,
             (context_.executor.GetThreadCount() + 1) / 2, context_.worker.copy_executor);
         on_loaded(std::move(snapshots));
       }));

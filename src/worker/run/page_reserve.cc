@@ -9,13 +9,13 @@
 
 namespace dsgd {
 
-ReleaseHandle ReservePages(uint64_t byte_count, uint64_t memory_limit_bytes, size_t task_count,
+ReleaseHandle ReservePages(uint64_t byte_count, uint64_t max_resident_bytes, size_t task_count,
                            Executor& executor) {
   constexpr int64_t kStepBytes = 16 * kHugePageBytes;
   const auto missing_bytes = std::make_shared<std::atomic<int64_t>>(byte_count);
   for (size_t task = 0; task < std::min(task_count, byte_count / kStepBytes); ++task) {
-    executor.Submit([missing_bytes, memory_limit_bytes] {
-      while ((*missing_bytes -= kStepBytes) >= 0 && GetResidentBytes() < memory_limit_bytes / 2 &&
+    executor.Submit([missing_bytes, max_resident_bytes] {
+      while ((*missing_bytes -= kStepBytes) >= 0 && GetResidentBytes() < max_resident_bytes &&
              TryGrowHugePageCache(kStepBytes)) {
       }
     });
@@ -41,7 +41,7 @@ ReleaseHandle ReserveReplicaPages(const SegmentData& segment, size_t row_bytes,
   if (cached_bytes >= byte_count) return {};
   // The tasks that decode the copies touch the pages that those lack. Half of the threads leave the
   // processors that the network needs.
-  return ReservePages(std::min(table_bytes, byte_count - cached_bytes), memory_limit_bytes,
+  return ReservePages(std::min(table_bytes, byte_count - cached_bytes), memory_limit_bytes / 4 * 3,
                       (executor.GetThreadCount() + 1) / 2, executor);
 }
 
