@@ -1,5 +1,6 @@
 // Runs the protocol of item epochs on modelled clusters (journal/design/visits.md), and prints each
 // epoch's time over the larger of two bounds: its blocks on the cores, or its columns on the links.
+// Then follow the item tables that a worker receives, and the share of witness copies.
 //
 //   visit_schedule [PARTS]    PARTS replaces CountColumnParts.
 #include <fmt/format.h>
@@ -41,6 +42,23 @@ double GetPartWeight(const ColumnPart& part, double grid_size) {
   return std::max(0.0, 1 - item_weight) + (part.index == 0 ? item_weight * part.count : 0);
 }
 
+// As on shared hosts: a tenth of the workers is much slower than the median, and a quarter slower.
+VisitClusterShape MakeWorkersUneven(VisitClusterShape shape) {
+  std::vector<double> slowdowns;
+  for (uint32_t worker = 0; worker < shape.worker_count; ++worker) {
+    const uint64_t percentile = HashCounter(1, worker) % 100;
+    const double slowdown = percentile < 10   ? 2.8
+                            : percentile < 35 ? 1.5
+                            : percentile < 75 ? 1
+                                              : 0.6;
+    shape.link_slowdowns.push_back(slowdown);
+    shape.receiver_delays.push_back(std::max(0.0, slowdown - 1) * 0.012);
+    slowdowns.push_back(std::max(1.0, 0.9 * slowdown));
+  }
+  shape.get_slowdown = [slowdowns](uint32_t worker, double) { return slowdowns[worker]; };
+  return shape;
+}
+
 void RunCase(const Case& test_case, std::optional<uint32_t> part_count) {
   const double workers = test_case.worker_count;
   const double grid_size = test_case.grid_size;
@@ -66,7 +84,7 @@ void RunCase(const Case& test_case, std::optional<uint32_t> part_count) {
     const double seconds = cluster.RunEpoch();
     const auto copy_count = static_cast<double>(
         cluster.trainer_copy_count + cluster.final_copy_count + cluster.witness_copy_count);
-    fmt::print(" | {} {:.2f}x, {:.2f} tables, {:2.0f}% witnesses", name,
+    fmt::print(" | {} {:.2f}x {:.2f} {:2.0f}%", name,
                seconds / std::max(core_seconds, link_seconds),
                copy_count / shape.part_count / grid_size / workers,
                100 * static_cast<double>(cluster.witness_copy_count) / copy_count);
@@ -78,6 +96,7 @@ void RunCase(const Case& test_case, std::optional<uint32_t> part_count) {
   variant = shape;
   variant.get_part_weight = [&](const ColumnPart& part) { return GetPartWeight(part, grid_size); };
   run("hits", variant);
+  run("uneven", MakeWorkersUneven(shape));
   shape.delay_seconds = 0.02;
   run("40 ms", shape);
   fmt::print("\n");
@@ -90,10 +109,8 @@ int main(int argument_count, char** arguments) {
   std::optional<uint32_t> part_count;
   if (argument_count > 1) part_count = std::stoi(arguments[1]);
   for (const dsgd::Case& test_case : {
-           dsgd::Case{"128 x 8, 150 MB/s", 128, 8, 3072, 52e9, 100e6, 150e6},
-           dsgd::Case{"128 x 8, 400 MB/s", 128, 8, 3072, 52e9, 100e6, 400e6},
+           dsgd::Case{"128 x 8, 200 MB/s", 128, 8, 3072, 52e9, 100e6, 200e6},
            dsgd::Case{"128 x 8, 3 GB/s", 128, 8, 3072, 52e9, 100e6, 3e9},
-           dsgd::Case{"40 x 8, 150 MB/s", 40, 8, 2048, 25e9, 60e6, 150e6},
            dsgd::Case{"40 x 8, 400 MB/s", 40, 8, 2048, 25e9, 60e6, 400e6},
            dsgd::Case{"40 x 8, 3 GB/s", 40, 8, 2048, 25e9, 60e6, 3e9},
            dsgd::Case{"16 x 4, 200 MB/s", 16, 4, 416, 2e9, 6e6, 200e6},

@@ -14,7 +14,7 @@ std::optional<double> ChooseAuditFraction(std::optional<double> requested,
 // A window has room for a sixth of a visit per segment and part. It should hold the running visits
 // of two workers, and those in transit. But each part adds a fixed cost to a block.
 uint32_t CountColumnParts(const Grid& grid, uint64_t rating_count) {
-  constexpr uint32_t kTargetWindowVisitCount = 32;
+  constexpr uint32_t kTargetWindowVisitCount = 48;
   constexpr uint64_t kMinPartRatingCount = 512;  // Of a mean block.
   const uint32_t useful_count = (6 * kTargetWindowVisitCount - 1) / grid.segment_count + 1;
   return std::clamp<uint64_t>(rating_count / grid.size / grid.size / kMinPartRatingCount, 1,

@@ -30,6 +30,9 @@ struct VisitClusterShape {
   std::function<double(uint32_t worker, double seconds)> get_slowdown = [](uint32_t, double) {
     return 1.0;
   };
+  // By worker, if not empty: the factor on column_seconds, and a further delay of what it receives.
+  std::vector<double> link_slowdowns;
+  std::vector<double> receiver_delays;
   // Returns a part's ratings over those of the mean part.
   std::function<double(const ColumnPart&)> get_part_weight = [](const ColumnPart&) { return 1.0; };
 };
@@ -150,6 +153,11 @@ class VisitCluster {
     });
   }
 
+  double GetPartSeconds(uint32_t worker) const {
+    return shape_.column_seconds / shape_.part_count *
+           (shape_.link_slowdowns.empty() ? 1 : shape_.link_slowdowns[worker]);
+  }
+
   void Send(uint32_t sender, uint32_t receiver, VisitBatch batch) {
     if (!batch.attachments.empty() && !batch.attachments[0].empty()) {
       const proto::visit::PartState& state = batch.message.states(0);
@@ -157,12 +165,12 @@ class VisitCluster {
          : state.position() == shape_.grid_size ? final_copy_count
                                                 : witness_copy_count);
       const double start = std::max(workers[sender].sender_idle_at, seconds_);
-      workers[sender].sender_idle_at = start + shape_.column_seconds / shape_.part_count;
+      workers[sender].sender_idle_at = start + GetPartSeconds(sender);
       // The receiver's link takes the packet in the order in which the transfers start.
       events_.emplace(start, [this, sender, receiver, batch = std::move(batch)] {
         double& idle_at = workers[receiver].receiver_idle_at;
-        idle_at = std::max(idle_at, seconds_) + shape_.column_seconds / shape_.part_count;
-        Deliver(sender, receiver, batch, idle_at);
+        idle_at = std::max(idle_at, seconds_) + GetPartSeconds(receiver);
+        Deliver(sender, receiver, batch, std::max(idle_at, seconds_ + GetPartSeconds(sender)));
       });
       return;
     }
@@ -170,6 +178,7 @@ class VisitCluster {
   }
 
   void Deliver(uint32_t sender, uint32_t receiver, VisitBatch batch, double sent_at) {
+    if (!shape_.receiver_delays.empty()) sent_at += shape_.receiver_delays[receiver];
     events_.emplace(sent_at + shape_.delay_seconds,
                     [this, sender, receiver, batch = std::move(batch)] {
                       AdvanceTime(receiver).Receive(sender, batch);

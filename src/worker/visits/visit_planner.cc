@@ -21,12 +21,18 @@ VisitPlanner::VisitPlanner(VisitParameters parameters, std::shared_ptr<const Pla
       max_visit_length_(parameters_.grid.size),
       window_visit_count_(kMaxWindowVisitCount) {
   const Grid& grid = parameters_.grid;
+  for (uint32_t segment = 0; segment < grid.segment_count; ++segment) {
+    if (!IsInSync(*placement_, (segment + 1) % grid.segment_count, parameters_.local_node))
+      continue;
+    for (const uint32_t node : ListActiveNodes(*placement_, segment)) predecessors_.insert(node);
+  }
+  predecessors_.erase(parameters_.local_node);
   if (parameters_.copy_count == 1 || rule_.GetParticipants().size() == 1) return;
   window_ = std::max(1U, grid.size / (parameters_.copy_count - 1)) * parameters_.part_count;
   max_visit_length_ = std::clamp(window_ / 2, 1U, grid.size);
   const uint32_t typical_length =
       std::min(max_visit_length_, parameters_.copy_count * grid.size / grid.segment_count);
-  window_visit_count_ = std::min(window_ / typical_length, kMaxWindowVisitCount);
+  window_visit_count_ = std::clamp(window_ / typical_length, 1U, kMaxWindowVisitCount);
 }
 
 size_t VisitPlanner::GetMaxRunningCount() const {
@@ -82,23 +88,23 @@ void VisitPlanner::PlanVisit(Visit& visit) const {
 uint32_t VisitPlanner::SelectTrainer(uint32_t column, uint32_t position, bool is_audited,
                                      const PartHolders& holders, const PeerLoads& loads) const {
   const uint32_t segment = GetSegment(column, position);
-  // A shorter visit costs bytes, so a trainer is bypassed only if it has a backlog.
-  const uint32_t tolerated_backlog =
-      loads.IsComputeBound() ? window_visit_count_ / 3 : window_visit_count_ / 2;
+  // A shorter visit costs bytes, so each segment of it is worth this much backlog. The backlogs are
+  // compared with each other: where all are long, shorter visits would only lengthen them.
+  const double segment_cost = window_visit_count_ * (loads.IsComputeBound() ? 0.125 : 0.5);
+  const double stripe_cost = segment_cost * parameters_.grid.segment_count / parameters_.grid.size;
   const auto rank_trainer = [&](uint32_t node) {
     const PeerLoads::Peer peer = loads.GetPeer(node);
-    const uint32_t backlog =
-        peer.untrained_count - std::min(peer.untrained_count, peer.undelivered_count);
     // With the latest holders, the trainer should finish their visits without a witness.
     std::vector<uint32_t> nodes = {node};
     for (const PartHolder& holder : holders | std::views::take(parameters_.copy_count - 1)) {
       if (holder.node != node) nodes.push_back(holder.node);
     }
+    const double cost = peer.backlog + peer.undelivered_count +
+                        2 * segment_cost * static_cast<double>(rule_.MeasureDeficit(nodes)) -
+                        stripe_cost * GetReach(node, column, position);
     return std::tuple(!IsInSync(*placement_, segment, node),
                       is_audited && node == parameters_.local_node, rule_.IsRetiring(node),
-                      loads.stalled_nodes.contains(node), std::max(backlog, tolerated_backlog),
-                      rule_.MeasureDeficit(nodes), -int64_t{GetReach(node, column, position)},
-                      peer.untrained_count);
+                      loads.stalled_nodes.contains(node), cost);
   };
   return std::ranges::min(ListActiveNodes(*placement_, segment), {}, rank_trainer);
 }

@@ -30,7 +30,7 @@ struct VisitParameters {
 struct PeerLoads {
   struct Peer {
     uint32_t undelivered_count = 0;  // Of the states that it was sent.
-    uint32_t untrained_count = 0;    // Of the parts that it was sent to train.
+    uint32_t backlog = 0;            // As it last reported.
   };
 
   Peer GetPeer(uint32_t node) const {
@@ -62,6 +62,9 @@ class VisitPlanner {
   // Returns how many parts of the home columns of `segment` may be away at a time.
   uint32_t GetMaxActiveCount(uint32_t segment, const PeerLoads& loads) const;
 
+  // Returns the other workers that may select this one as a trainer.
+  const std::set<uint32_t>& GetPredecessors() const { return predecessors_; }
+
   uint32_t GetSegment(uint32_t column, uint32_t position) const;
   // Returns the position up to which `node` can train the column in one visit.
   uint32_t GetReach(uint32_t node, uint32_t column, uint32_t position) const;
@@ -83,6 +86,7 @@ class VisitPlanner {
   const VisitParameters parameters_;
   const std::shared_ptr<const Placement> placement_;
   const CopyRule rule_;
+  std::set<uint32_t> predecessors_;
   uint32_t window_ = UINT32_MAX;
   uint32_t max_visit_length_ = 0;
   uint32_t window_visit_count_ = 0;  // The typical visits that fit into the window.

@@ -14,6 +14,9 @@ constexpr std::string_view kSubject = "a message of an item epoch";
 // lost. So its size does not grow with the visits.
 constexpr size_t kRememberedPartCount = 32;
 
+// A smaller change of the backlog is not worth a message.
+constexpr uint32_t kBacklogReportStep = 2;
+
 }  // namespace
 
 VisitProtocol::VisitProtocol(VisitParameters parameters,
@@ -117,8 +120,7 @@ std::optional<Visit> VisitProtocol::StartVisit() {
     return std::nullopt;
   }
   queue_.pop_front();
-  running_[queued.part] = {static_cast<uint32_t>(planner_->GetPlacement().generation()),
-                           queued.sender};
+  running_[queued.part] = static_cast<uint32_t>(planner_->GetPlacement().generation());
   if (block_count > 0) unfinished_.push_back({queued.part, visit.end_position, block_count});
   unfinished_block_count_ += block_count;
   part.started_position = visit.end_position;
@@ -127,19 +129,13 @@ std::optional<Visit> VisitProtocol::StartVisit() {
 }
 
 void VisitProtocol::FinishVisit(uint32_t part, VisitOutput output) {
-  const auto [generation, sender] = running_.extract(part).mapped();
+  const uint32_t generation = running_.extract(part).mapped();
   PartState& state = output.state;
   if (state.position > parts_[part].state.position) {
     state.ledger.push_back({state.position, parameters_.local_node, generation});
     StoreState(part, std::move(state));
   }
   if (!has_cut_) return;
-  if (sender == parameters_.local_node) {
-    --loads_.peers[sender].untrained_count;
-  } else {
-    proto::visit::VisitMessage& message = messages_[sender].message;
-    message.set_trained_part_count(message.trained_part_count() + 1);
-  }
   const PartHolders earlier_holders = parts_[part].holders;
   UpdateFinishedPosition(part);
   for (const PartHolder& holder : earlier_holders) {
@@ -161,7 +157,6 @@ void VisitProtocol::RoutePart(uint32_t index, const std::optional<VisitAudit>& a
   }
   const uint32_t trainer =
       planner_->SelectTrainer(GetColumn(index), position, audit.has_value(), part.holders, loads_);
-  ++loads_.peers[trainer].untrained_count;
   if (trainer == parameters_.local_node) return queue_.push_back({index, trainer});
   proto::visit::PartState& message = SendState(trainer, index);
   message.set_is_for_trainer(true);
@@ -250,12 +245,11 @@ void VisitProtocol::Receive(uint32_t sender, VisitBatch batch) {
   RequireValid(planner_->GetCopyRule().IsParticipant(sender) && sender != parameters_.local_node,
                kSubject, "sender");
   RequireValid(std::cmp_equal(message.states_size(), batch.attachments.size()) &&
-                   message.received_state_count() <= peer.undelivered_count &&
-                   message.trained_part_count() <= peer.untrained_count,
+                   message.received_state_count() <= peer.undelivered_count,
                kSubject, "count");
   peer.undelivered_count -= message.received_state_count();
   loads_.has_receipt |= message.received_state_count() > 0;
-  peer.untrained_count -= message.trained_part_count();
+  if (message.has_backlog()) peer.backlog = message.backlog();
   for (const proto::visit::PartHolders& notice : message.notices()) MergeHolders(notice);
   for (auto packed = batch.attachments.begin(); const auto& state : message.states()) {
     ReceiveState(sender, state, std::move(*packed++));
@@ -369,7 +363,18 @@ void VisitProtocol::NotifyNode(uint32_t node, uint32_t index) {
     DescribeHolders(index, *messages_[node].message.add_notices());
 }
 
+void VisitProtocol::ReportBacklog() {
+  auto backlog = static_cast<uint32_t>(queue_.size() + running_.size());
+  for (const auto& [node, peer] : loads_.peers) backlog += peer.undelivered_count;
+  uint32_t& reported = loads_.peers[parameters_.local_node].backlog;
+  if (std::max(backlog, reported) - std::min(backlog, reported) < kBacklogReportStep) return;
+  reported = backlog;
+  for (const uint32_t node : planner_->GetPredecessors())
+    messages_[node].message.set_backlog(backlog);
+}
+
 std::map<uint32_t, VisitBatch> VisitProtocol::TakeMessages() {
+  if (has_cut_) ReportBacklog();
   for (auto& [node, batch] : messages_) batch.message.set_pass(parameters_.pass);
   return std::exchange(messages_, {});
 }

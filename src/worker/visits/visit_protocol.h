@@ -64,7 +64,10 @@ class VisitProtocol {
   uint64_t GetRepeatedBlockCount() const { return repeated_block_count_; }
   // Whether work could be lost if this worker left, although it is retiring.
   bool HasUnfinishedWork() const { return !has_cut_ || !unfinished_.empty(); }
-  bool HasUndeliveredStates() const;
+  // Whether SetStalledNodes has to be called again. A node that stays in that set gets no copies.
+  bool MayHaveStalledNodes() const {
+    return HasUndeliveredStates() || !loads_.stalled_nodes.empty();
+  }
 
  private:
   struct Part {
@@ -83,11 +86,6 @@ class VisitProtocol {
     std::optional<VisitAudit> audit;
   };
 
-  struct RunningVisit {
-    uint32_t generation = 0;
-    uint32_t sender = 0;
-  };
-
   struct UnfinishedVisit {
     uint32_t part = 0;
     uint32_t end_position = 0;
@@ -101,6 +99,7 @@ class VisitProtocol {
   };
 
   uint32_t GetColumn(uint32_t index) const { return index / parameters_.part_count; }
+  bool HasUndeliveredStates() const;
   void ResumePart(uint32_t index);
   void AdmitParts(uint32_t segment);
   void RoutePart(uint32_t index, const std::optional<VisitAudit>& audit);
@@ -115,12 +114,13 @@ class VisitProtocol {
   void UpdateFinishedPosition(uint32_t index);
   void DescribeHolders(uint32_t index, proto::visit::PartHolders& message) const;
   void NotifyNode(uint32_t node, uint32_t index);
+  void ReportBacklog();
 
   const VisitParameters parameters_;
   const std::function<void(uint32_t, const PartState&)> on_stored_;
   std::vector<Part> parts_;
-  std::map<uint32_t, RunningVisit> running_;  // By part.
-  std::vector<UnfinishedVisit> unfinished_;   // Of all generations, the oldest first.
+  std::map<uint32_t, uint32_t> running_;     // By part: the generation of its visit.
+  std::vector<UnfinishedVisit> unfinished_;  // Of all generations, the oldest first.
   uint32_t unfinished_block_count_ = 0;
   std::deque<uint32_t> dropped_parts_;  // The latest.
   TimePoint time_;

@@ -205,7 +205,7 @@ void VisitRunner::SendMessages() {
     states.message.mutable_visits()->set_pass(epoch_->pass);
     states.message.mutable_visits()->mutable_states()->Swap(batch.message.mutable_states());
     if (!batch.message.notices().empty() || batch.message.received_state_count() > 0 ||
-        batch.message.trained_part_count() > 0) {
+        batch.message.has_backlog()) {
       PeerBatch notices;
       *notices.message.mutable_visits() = std::move(batch.message);
       send_(node, Channel::kProgress, std::move(notices));
@@ -215,7 +215,7 @@ void VisitRunner::SendMessages() {
 }
 
 void VisitRunner::WatchStalledPeers() {
-  if (!epoch_->protocol->HasUndeliveredStates() || std::exchange(is_watching_peers_, true)) return;
+  if (!epoch_->protocol->MayHaveStalledNodes() || std::exchange(is_watching_peers_, true)) return;
   context_.loop.PostAfter(kBypassTimeout / 3, scope_.Bind([this] {
     is_watching_peers_ = false;
     if (!epoch_) return;

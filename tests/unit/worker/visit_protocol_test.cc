@@ -95,6 +95,26 @@ TEST(VisitScheduleTest, ASlowWorkerTrainsLess) {
   EXPECT_LT(cluster.workers[5].block_count, cluster.workers[17].block_count / 2);
 }
 
+// Without a change of trainers, every third worker would go at the pace of a slow link.
+TEST(VisitScheduleTest, PartsAvoidSlowLinks) {
+  VisitClusterShape shape = kShape;
+  shape.part_count = 8;
+  const double clean_seconds = VisitCluster(shape).RunEpoch();
+  shape.link_slowdowns.assign(shape.worker_count, 1);
+  for (const uint32_t worker : {0, 8, 16}) shape.link_slowdowns[worker] = 4;
+  EXPECT_LT(VisitCluster(shape).RunEpoch(), 2 * clean_seconds);
+}
+
+// A report of the network may concern the packets of an earlier generation.
+TEST(VisitScheduleTest, AStalledNodeIsWatchedAlthoughNoStateIsInTransit) {
+  VisitCluster cluster(kShape);
+  cluster.RunEpoch();
+  VisitProtocol& protocol = *cluster.workers[0].protocol;
+  EXPECT_FALSE(protocol.MayHaveStalledNodes());
+  protocol.SetStalledNodes({5});
+  EXPECT_TRUE(protocol.MayHaveStalledNodes());
+}
+
 TEST(VisitScheduleTest, ARetiringWorkerTrainsNothing) {
   VisitCluster cluster(kShape);
   cluster.placement.add_retiring_nodes(5);
