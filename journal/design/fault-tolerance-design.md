@@ -35,7 +35,7 @@ A forced recovery that loses a write may reuse a version number.
 Each segment of the ring has one owner in each generation of the placement, and workers reject packets
 of older generations. Before an epoch commits, the coordinator checks that each stripe trained each
 column once, that the ratings add up and that the replicas' digests agree. `dsgd job ledger JOB --json`
-prints that record, with the owner of every sub-epoch. In an item epoch with `--audit-fraction` the record is by column, and names the trainer of every [visit](visits.md).
+prints that record, with the owner of every sub-epoch. In an item epoch with visits the record is by column, and names the trainer of every [visit](visits.md).
 
 **Limit.** An epoch that fails the check is not committed, and the job restarts from its checkpoint. With
 `--replicas 1` there is no second digest to compare. The ledgers of the last 100 jobs are kept.

@@ -5,6 +5,7 @@ nearly the whole item table. Its lag rule also chained each worker to the slowes
 
 ## The protocol
 
+A column travels in K [**parts**](visit-parts.md), each with its own trainers, copies and ledger. Below, "column" means one part, and a block counts 1/K for each.
 A column's **position** is the number of stripes that have trained it. Its **state** is the packed rows at a position, with their digest and
 the column's ledger. States are deterministic, so all copies of a position are equal. A **visit** trains the column on the consecutive stripes
 that one worker holds, normally three segments, and sends the whole state to a holder of the next stripe. The last state goes to the home's replicas.
@@ -20,6 +21,7 @@ that one worker holds, normally three segments, and sends the whole state to a h
 | Each generation starts with every worker's **inventory**, taken after its running visits. The coordinator unites them into the **cut** | One trainer per column and generation. Inventories never change, so a new leader finds the same cut |
 | The latest holder in the cut forwards the column, and restores its three copies at once. Unfinished visits stay in their windows | The next two failures are tolerated again |
 | A retiring worker keeps its last replica, and its process, until it reports no unfinished visit | Drains and SIGTERM repeat nothing |
+| A leader drops at most one worker that other meta nodes reach. With more it waits, and resigns | One failure costs one holder |
 | A seeded share of the pairs of column and segment is **audited**: one worker computes only the digest of the result, and the next must reproduce it | Finds faulty hardware. The column waits for nothing, and the barrier needs no further rule |
 
 Replicas do not change until a finished column returns, so a new one copies constant rows and replays nothing. If all holders of a column
@@ -27,6 +29,7 @@ are lost, it starts again from its home's rows, in the same attempt. The coordin
 
 `max_sub_epochs_repeated` counts the blocks whose start a survivor had heard of, in units of d, rounded up. A visit that died before its first message is missed.
 The ledger stores visits as runs, so a column without detours takes about ten numbers. Above 3M / d numbers a column keeps only its counts.
+At d = 3,072 on 128 workers that is 976, and three parts that change trainers at every hop need at most 3 x 3 x 64.
 
 **Limits.** An epoch takes at least 2d/W round trips, since at most d/2 blocks per worker may await their copies. One flipped bit in a visit is found
 only if that visit is audited; resident rows and user epochs are still compared in full. With exactly three racks that take turns in the ring, every third worker is in
@@ -50,6 +53,8 @@ running. It found no violation in 5,000 schedules, and each of eight mutations f
 
 ## Choosing trainers
 
+These are the policies for whole columns, on equal links. [Parts and backlogs](visit-parts.md) has the present one.
+
 `bench/experiments/visit_schedule.cc` runs the real protocol on modelled cores and links. Each cell is the time over the larger of the bounds
 of cores and links, and then the item tables that a worker receives. "Slow" has a quarter of the workers at half speed. S is the visits in a window.
 
@@ -63,7 +68,7 @@ of cores and links, and then the item tables that a worker receives. "Slow" has 
 | Visits of d/8 | 1.32, 0.42 | 1.15, 0.36 | 2.20, 0.79 | 1.07, 0.87 | 1.49 |
 | Count running visits in a backlog | 1.33, 0.42 | 1.16, 0.36 | 1.94, 0.65 | 1.11, 0.73 | 1.46 |
 | Bypass any backlog | 1.50, 0.44 | 1.47, 0.39 | 1.96, 0.64 | 1.12, 0.72 | 1.53 |
-| **Chosen** | 1.16, 0.39 | 1.07, 0.35 | 1.85, 0.51 | 1.10, 0.88 | 1.36 |
+| The first choice | 1.16, 0.39 | 1.07, 0.35 | 1.85, 0.51 | 1.10, 0.88 | 1.36 |
 
 Each row changes the first one. Links want few columns and long visits, and cores want the opposite, so a worker compares the times for which it has had a running visit and an undelivered state.
 If the first is longer, it lets S/2 + 2 columns leave and bypasses a backlog above S/3; otherwise both are S/2. Witnesses are then 2% of the bytes on 40 workers with
@@ -92,25 +97,20 @@ and three of four aim their faults at item epochs. `tests/support/visit_trace.py
 | Field | Meaning |
 |---|---|
 | `time`, `pid`, `job_id`, `run`, `generation`, `pass` | As in [the other trace](fault-tolerance-design.md#traces) |
-| `grid_size`, `column`, `position` | A state that the worker stores, or the input of a visit that it starts |
+| `grid_size`, `part_count`, `column`, `part`, `position` | A state that the worker stores, or the input of a visit that it starts |
 | `end_position`, `audit_end_position` | Only for a visit: the end of what it trains, and of what it computes |
 
 Of the seeds 300,000 to 309,999, 6,024 had a cut in the middle of an item epoch, and 2,804 lost a visit. Three met a refusal of the gate that the checks did not yet expect, and one the fault below.
 The checks were wrong twice: they kept lost visits in a worker's window, and forgot a failure whose repair preceded its cut.
 
-**The open fault.** A leader that is cut off from some workers evicts them all, which is one failure. In seed 309,873 they and a crashed worker were all holders of a column, so it started again.
-At worst that repeats the columns that are away, about 3% of an epoch on 40 workers (calculated). Waiting for the workers would take far longer.
+**A partly cut-off leader** evicted all workers that it did not reach, which is one failure. In seed 309,873 they and a crashed worker were all holders of a column, so it started again.
 
-They still reach their peers, so one attempt let each owner ask them for later states of its home columns before its inventory. That passed 40 seeds of the scripted fault, but in about
-3,000 random seeds, 15 jobs hung with a new replica that never joined and one restarted. The suspect is the disconnection after a request, which may drop the packets of a worker that is joining again. It was removed.
-
-## Why it is not the default
-
-Besides that fault: on [16 separate machines](../measurements/epochs-on-machines.md) visits were no faster than the ring, since the window of 2.7 visits was full most of the time. These might enlarge it within P4; none is built:
-
-| Idea | Expected effect |
+| Option | Result |
 |---|---|
-| Charge blocks as they run, not the whole visit at its start, and fill the rest of the window with a shorter visit | 2.7 visits instead of 2 on 16 workers |
-| Send a column in ranges of items, while later ranges train | A hop takes the longer of training and transfer, not their sum. Ranges are independent, so the window can count fractions of blocks |
-| Count a visit with two holders only against that pair | Two failures lose both workers' single copies and the visits that they share. In a ring those go one way, so d/3 and 2d/3 suffice: a third more |
-| Send witness copies at once | A visit finishes after one hop instead of two, for twice the bytes |
+| Each owner asks the evicted workers for later states before its inventory | Passed 40 seeds of the scripted fault, but 15 of about 3,000 random jobs hung. Removed |
+| A worker without a lease hands its states over | Not built: it races with the eviction |
+| Wait whenever more than two participants are missing | Not built: the first two are evicted before the third is missed, and the loss of a rack would wait |
+| **Drop at most one worker that answers other meta nodes** | Chosen. The probes existed, and the leader already resigned after 5 s without two such workers. The wait ends after 10 s per term |
+
+It costs about 6 s in place of one, and saves rebuilding their replicas. The scripted fault fails in its first seed without the rule, and passed 80 with it. Seed 309,873 had stopped reaching the fault by then.
+It relies on probes: workers that no meta node reaches count as separate failures.

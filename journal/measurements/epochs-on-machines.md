@@ -32,7 +32,7 @@ The same job in four epochs, with a build that could override the planner. Only 
 | 8 d | 12 | 2.3, 2.4 | 74% | 9.9 |
 
 So the window is the bottleneck: it holds 2.7 visits, and each needs a transfer and an acknowledgement before the next can start. It holds W/6 visits, so larger
-clusters should lose less; that was not measured. Visits stay behind their switch.
+clusters should lose less; that was not measured. [Parts of columns](../design/visit-parts.md) enlarge it within P4.
 
 ## A night
 

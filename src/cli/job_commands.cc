@@ -151,7 +151,8 @@ void AddSubmitCommand(CLI::App& app) {
   AddRequestField<double>(
       job, "--audit-fraction", "/audit_fraction",
       "The share of an item epoch that a second replica repeats, to find faulty "
-      "hardware. With 1, the default, every replica trains each block",
+      "hardware. With 1, every replica trains each block (default: 0.01 on six "
+      "workers or more, otherwise 1)",
       request)
       ->check(CLI::Range(0.0, 1.0));
   job.add_option("--warm-start", arguments->warm_start,

@@ -6,9 +6,15 @@
 
 namespace dsgd {
 
-std::optional<double> ChooseAuditFraction(std::optional<double> requested,
-                                          uint32_t /*segment_count*/, uint32_t /*replica_count*/) {
-  return requested < 1 ? requested : std::nullopt;
+std::optional<double> ChooseAuditFraction(std::optional<double> requested, uint32_t segment_count,
+                                          uint32_t replica_count) {
+  constexpr double kDefaultAuditFraction = 0.01;
+  // On fewer workers, a window holds too few visits for their threads.
+  constexpr uint32_t kMinSegmentCount = 6;
+  if (requested) return *requested < 1 ? requested : std::nullopt;
+  // Without replicas the ring repeats nothing, and it skips the rows that a worker does not need.
+  if (segment_count < kMinSegmentCount || replica_count == 1) return std::nullopt;
+  return kDefaultAuditFraction;
 }
 
 // A window has room for a sixth of a visit per segment and part. It should hold the running visits

@@ -106,3 +106,15 @@ def test_each_block_is_trained_once_and_audited_as_requested(start_scenario, fra
             for position in range(visit["position"], visit["audit_end_position"])
         )
         assert len(workers) == (1 + round(fraction)) * GRID_SIZE**2 * visits[0]["part_count"]
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "options", "has_visits"),
+    [(5, (), False), (6, (), True), (6, ("--audit-fraction", 1), False)],
+)
+def test_visits_are_the_default_from_six_workers(start_scenario, worker_count, options, has_visits):
+    scenario = start_scenario(worker_count)
+    job_id = scenario.submit(describe_job(2, "plays"), *options)
+    scenario.check_promises(job_id)
+    part_counts = {event["part_count"] for event in scenario.trace.list_visit_events(job_id)}
+    assert part_counts == ({2} if has_visits else set())

@@ -315,7 +315,10 @@ void TraceChecker::ObserveCommand(const Packet& packet) {
   PassSpec pass = PassSpec::Decode(packet.attachments.at(0));
   auto& passes = runs_[GetRunOrder(command.run())].passes;
   const Json& request = history_.jobs.at(runs_[GetRunOrder(command.run())].job_id).request;
-  const bool has_visits = request.value("audit_fraction", 1.0) < 1;
+  const int segment_count = history_.FindPlacement(GetRunOrder(command.run()), 1)->segments_size();
+  const bool has_visits =
+      request.value("audit_fraction", segment_count >= 6 && request.at("replicas") > 1 ? 0 : 1.0) <
+      1;
   if (pass.solved_side == Side::kUsers || (pass.solved_side && has_visits)) pass.rotates = false;
   const auto entry = passes.try_emplace(pass.index, pass).first;
   if (pass.index < passes.rbegin()->first) record_.CountPath("older pass released again");

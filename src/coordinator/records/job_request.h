@@ -29,10 +29,7 @@ struct JobRequest {
   InputOptions input;
   TrainingOptions options;
   uint32_t replica_count = 3;
-  // With it, an item epoch trains each block once, and a second replica repeats this share. That
-  // halves its CPU time, and from 16 workers saves bytes. It is off because on 16 machines the
-  // workers then wait instead, and three evictions at once may repeat more than a sub-epoch. Use it
-  // where bytes or cores are scarce (journal/design/visits.md).
+  // The share of an item epoch that a second replica repeats (engine/visit_policy.h).
   std::optional<double> audit_fraction;
   double checkpoint_interval_seconds = 300;
   bool reuses_segments = true;          // Those that an earlier job stored for the same input.

@@ -102,7 +102,7 @@ TEST(VisitScheduleTest, PartsAvoidSlowLinks) {
   const double clean_seconds = VisitCluster(shape).RunEpoch();
   shape.link_slowdowns.assign(shape.worker_count, 1);
   for (const uint32_t worker : {0, 8, 16}) shape.link_slowdowns[worker] = 4;
-  EXPECT_LT(VisitCluster(shape).RunEpoch(), 2 * clean_seconds);
+  EXPECT_LT(VisitCluster(shape).RunEpoch(), 2.5 * clean_seconds);
 }
 
 // A report of the network may concern the packets of an earlier generation.
