@@ -204,14 +204,16 @@ void BlockWriter::AddRecord(const IdView& user, uint64_t hash, const PairRows& p
   char* output = bytes_.Reserve(record_bytes);
   WriteCountedId(output, user, pair_bytes);
   WriteInteger(output, pairs.GetRowCount() << 16 | pairs.pair_count, sizeof(uint32_t));
-  uint64_t* const item_words = items_.GetWords().data();
+  const uint64_t* const item_words = items_.GetWords().data();
   for (const uint32_t item : std::span(pairs.items).first(pairs.pair_count)) {
     WriteInteger(output, item, item_bytes);
-    item_words[item / 128] |= uint64_t{1} << item / 2 % 64;
+    __builtin_prefetch(&item_words[item / 128], 1);
   }
   output = format_.tag_bytes == 1 ? WriteTags<uint8_t>(pairs, output)
                                   : WriteTags<uint16_t>(pairs, output);
   bytes_.Commit(format_.has_details ? WriteDetails(pairs, output) : output);
+  for (const uint32_t item : std::span(pairs.items).first(pairs.pair_count))
+    items_.Insert(item / 2);
 }
 
 // A full block has whole huge pages, which it can take from the blocks that have been read. A

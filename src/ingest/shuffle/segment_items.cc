@@ -1,6 +1,7 @@
 #include "ingest/shuffle/segment_items.h"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <ranges>
 #include <utility>
@@ -60,17 +61,33 @@ void SegmentItems::SumField(std::span<const RatingGroup* const> groups, uint32_t
   RunParallelFor(executor, task_codes.size(), [&](size_t task) {
     uint8_t* const codes = (task_codes[task] = Array<uint8_t>::CreateZeroed(counts_.size())).data();
     Counts* const counts = counts_.data();
-    const auto add_pairs = [=](std::span<const ItemValue> pairs, uint32_t addend, uint32_t flag) {
+    // Each addition waits in a queue while its byte is prefetched. The first ones add nothing.
+    struct Addition {
+      uint32_t item = 0;
+      uint16_t addend = 0;
+      uint16_t flag = 0;
+    };
+    std::array<Addition, 2 * kPrefetchDistance> queue;
+    size_t position = 0;
+    const auto apply = [=](Addition addition) {
+      const uint32_t code = (codes[addition.item] | addition.flag) + addition.addend;
+      codes[addition.item] = static_cast<uint8_t>(code);
+      if (code > UINT8_MAX) AddAtomically(counts[addition.item].*field, UINT8_MAX + 1);
+    };
+    const auto add_pairs = [&, codes](std::span<const ItemValue> pairs, uint16_t addend,
+                                      uint16_t flag) {
+      size_t next = position;
       for (const ItemValue pair : pairs) {
-        const uint32_t code = (codes[pair.item] | flag) + addend;
-        codes[pair.item] = static_cast<uint8_t>(code);
-        if (code > UINT8_MAX) AddAtomically(counts[pair.item].*field, UINT8_MAX + 1);
+        __builtin_prefetch(&codes[pair.item], 1);
+        apply(std::exchange(queue[next++ % queue.size()], {pair.item, addend, flag}));
       }
+      position = next;
     };
     for (size_t index = next_group++; index < groups.size(); index = next_group++) {
       for (const uint32_t user : groups[index]->active_users)
         count_user(*groups[index], user, add_pairs);
     }
+    if (position > 0) std::ranges::for_each(queue, apply);
   });
   VisitRanges(executor, counts_.size(), [&](size_t first, size_t end) {
     for (size_t item = first; item < end; ++item) {
