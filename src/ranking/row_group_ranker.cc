@@ -71,11 +71,27 @@ void RowGroupRanker::AddRow(IdView id, std::span<const float> features, float bi
   features_.insert(features_.end(), features.begin(), features.end());
   biases_.push_back(bias);
   groups_.push_back(group);
+  rows_.push_back(rows_.size());
+}
+
+// The users of one group then share the copying of its items (scoring/packed_tile.h).
+void RowGroupRanker::SortRowsByGroup() {
+  if (std::ranges::is_sorted(groups_)) return;
+  std::ranges::stable_sort(rows_, {}, [&](uint32_t row) { return groups_[row]; });
+  std::ranges::sort(groups_);
+  const std::vector<float> features = features_;
+  const std::vector<float> biases = biases_;
+  const size_t rank = spec_.model.rank;
+  for (size_t query = 0; query < rows_.size(); ++query) {
+    std::copy_n(&features[rows_[query] * rank], rank, &features_[query * rank]);
+    biases_[query] = biases[rows_[query]];
+  }
 }
 
 void RowGroupRanker::SearchItems(const ItemIndex& items, const GroupMasks& masks,
                                  const ExclusionLister& list_excluded, Executor& executor) {
   const size_t rank = spec_.model.rank;
+  if (searches_.empty()) SortRowsByGroup();
   searches_.resize(CountGroups(biases_.size(), kTaskRowCount));
   RunParallelFor(executor, searches_.size(), [&](size_t task) {
     const size_t first = task * kTaskRowCount;
@@ -90,7 +106,7 @@ void RowGroupRanker::SearchItems(const ItemIndex& items, const GroupMasks& masks
     for (const GroupIndex group : std::span(groups_).subspan(first, count))
       tile_masks.push_back(masks.GetTileMasks(group));
     const auto list_excluded_rows = [&](size_t query, std::vector<uint32_t>& excluded_rows) {
-      list_excluded(first_row_ + first + query, excluded_rows);
+      list_excluded(first_row_ + rows_[first + query], excluded_rows);
     };
     search->SearchShard(items, list_excluded_rows, tile_masks);
   });
@@ -104,18 +120,19 @@ bool RowGroupRanker::CanImprove(ItemBounds bounds) const {
 }
 
 RankingBatch RowGroupRanker::TakeBatch() {
-  if (searches_.empty()) batch_.offsets.resize(batch_.ids.size() + 1);  // All items are excluded.
-  for (std::optional<ShardedSearch>& search : std::exchange(searches_, {})) {
-    if (!search) continue;
-    for (const std::vector<ScoredItem>& ranking : std::move(*search).TakeRankings()) {
-      for (const ScoredItem& item : ranking) {
-        batch_.items.Append(item.GetId());
-        batch_.scores.push_back(static_cast<float>(item.score));
-      }
-      batch_.offsets.push_back(static_cast<int32_t>(batch_.scores.size()));
-    }
+  // There is no search if all items are excluded.
+  std::vector<std::vector<ScoredItem>> rankings(rows_.size());
+  for (size_t query = 0; std::optional<ShardedSearch>& search : std::exchange(searches_, {})) {
+    for (std::vector<ScoredItem>& ranking : std::move(search.value()).TakeRankings())
+      rankings[rows_[query++]] = std::move(ranking);
   }
-  DSGD_CHECK(batch_.offsets.size() == batch_.ids.size() + 1);
+  for (const std::vector<ScoredItem>& ranking : rankings) {
+    for (const ScoredItem& item : ranking) {
+      batch_.items.Append(item.GetId());
+      batch_.scores.push_back(static_cast<float>(item.score));
+    }
+    batch_.offsets.push_back(static_cast<int32_t>(batch_.scores.size()));
+  }
   features_ = std::vector<float>();
   return std::move(batch_);
 }

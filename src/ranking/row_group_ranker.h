@@ -62,9 +62,13 @@ class RowGroupRanker {
   RankingBatch TakeBatch();
 
  private:
+  void SortRowsByGroup();
+
   const RankingSpec& spec_;
   const size_t first_row_;
   RankingBatch batch_;
+  // By query: the index of its row. From the first search on, the other vectors are by query too.
+  std::vector<uint32_t> rows_;
   std::vector<float> features_;
   std::vector<float> biases_;
   std::vector<GroupIndex> groups_;

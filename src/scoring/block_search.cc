@@ -4,9 +4,13 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <map>
+#include <utility>
 
 #include "base/error.h"
 #include "scoring/item_index.h"
+#include "scoring/packed_tile.h"
+#include "scoring/tasks.h"
 
 namespace dsgd {
 namespace {
@@ -16,28 +20,32 @@ constexpr size_t kBlockQueryCount = 1024;
 // Covers the rounding of a cosine, and of its terms for a cluster's center, up to rank 1,024.
 constexpr float kCosineMargin = 5e-5F;
 
+// `count` is from 1 to kTileItemCount.
+uint64_t GetFirstBits(size_t count) { return UINT64_MAX >> (kTileItemCount - count); }
+
 }  // namespace
 
 // Scans the tiles of each cluster in order, for a block of queries. Each test skips only if a bound
 // is less than a threshold, so a NaN skips nothing.
 class ItemIndex::BlockSearch {
  public:
-  BlockSearch(const ItemIndex& index, const QueryBatch& queries, size_t first_query, size_t top_k,
+  // The block is `query_indices` in `queries`, `filters` and the rankings. All have one tile_masks.
+  BlockSearch(const ItemIndex& index, const QueryBatch& queries,
+              std::span<const size_t> query_indices, size_t top_k,
               std::span<const ItemFilter> filters)
       : index_(index),
         queries_(queries),
-        first_query_(first_query),
-        states_(filters.size()),
-        tile_queries_(filters.size()),
-        hits_(filters.size()) {
-    best_rows_.reserve(filters.size());
-    for (uint32_t query = 0; query < filters.size(); ++query) {
-      best_rows_.emplace_back(top_k, index.order_, filters[query].min_score);
+        query_indices_(query_indices),
+        tile_masks_(filters[query_indices[0]].tile_masks),
+        states_(query_indices.size()),
+        tile_queries_(query_indices.size()),
+        hits_(query_indices.size()) {
+    best_rows_.reserve(query_indices.size());
+    for (uint32_t query = 0; query < query_indices.size(); ++query) {
+      const ItemFilter& filter = filters[query_indices[query]];
+      best_rows_.emplace_back(top_k, index.order_, filter.min_score);
       UpdateThreshold(query);
-      const TileMasks& masks = filters[query].tile_masks;
-      states_[query].tile_masks = masks ? masks->data() : nullptr;
-      states_[query].end_tile = masks ? masks->size() : SIZE_MAX;
-      AppendExcludedPositions(filters[query].excluded_rows);
+      AppendExcludedPositions(filter.excluded_rows);
     }
   }
 
@@ -46,14 +54,14 @@ class ItemIndex::BlockSearch {
       SearchClusters(*index_.clusters_);
     } else {
       for (uint32_t query = 0; query < states_.size(); ++query) {
-        states_[query].values = queries_.GetValues(first_query_ + query);
-        states_[query].quantization = queries_.GetQuantization(first_query_ + query);
+        states_[query].values = queries_.GetValues(query_indices_[query]);
+        states_[query].quantization = queries_.GetQuantization(query_indices_[query]);
         active_queries_.push_back(query);
       }
       ScanCluster(0);
     }
     for (size_t query = 0; query < best_rows_.size(); ++query) {
-      rankings[query] = std::move(best_rows_[query]).TakeSorted();
+      rankings[query_indices_[query]] = std::move(best_rows_[query]).TakeSorted();
     }
   }
 
@@ -71,13 +79,7 @@ class ItemIndex::BlockSearch {
     bool CanSkip(ItemBounds items) const {
       return center_score + items.bias + quantization.norm * items.norm < min_item_score;
     }
-    uint64_t GetTileMask(size_t tile) const {
-      if (tile >= end_tile) return 0;
-      return tile_masks == nullptr ? UINT64_MAX : tile_masks[tile];
-    }
 
-    const uint64_t* tile_masks = nullptr;  // These two are ItemFilter::tile_masks.
-    size_t end_tile = 0;
     float min_item_score = 0;  // What an item must add to the scorer's offset to be kept.
     // These refer to the current cluster.
     float center_score = 0;
@@ -87,7 +89,7 @@ class ItemIndex::BlockSearch {
   };
 
   const QueryScorer& GetScorer(uint32_t query) const {
-    return queries_.GetScorer(first_query_ + query);
+    return queries_.GetScorer(query_indices_[query]);
   }
 
   void UpdateThreshold(uint32_t query) {
@@ -117,7 +119,7 @@ class ItemIndex::BlockSearch {
     residual_values_.resize(states_.size() * PadRank(queries_.GetRank()));
     std::vector<uint32_t> nearest(states_.size());
     for (size_t query = 0; query < nearest.size(); ++query) {
-      nearest[query] = clusters.FindNearest(queries_.GetDirection(first_query_ + query));
+      nearest[query] = clusters.FindNearest(queries_.GetDirection(query_indices_[query]));
     }
     for (const bool is_nearest : {true, false}) {
       for (uint32_t cluster = 0; cluster < clusters.size(); ++cluster) {
@@ -137,7 +139,7 @@ class ItemIndex::BlockSearch {
   void SubtractCenter(std::span<const float> center, ItemBounds items) {
     pairs_.clear();
     for (const uint32_t query : active_queries_) {
-      pairs_.push_back({queries_.GetDirection(first_query_ + query).data(), center.data()});
+      pairs_.push_back({queries_.GetDirection(query_indices_[query]).data(), center.data()});
     }
     ComputePairDots();
     const float squared_center_norm = ComputeDot(center, center);
@@ -150,7 +152,8 @@ class ItemIndex::BlockSearch {
           ComputeNormBound(1 - 2 * dots_[index] + squared_center_norm + kCosineMargin);
       if (state.CanSkip(items)) continue;
       int8_t* const values = &residual_values_[query * PadRank(center.size())];
-      state.quantization = QuantizeRow(queries_.GetDirection(first_query_ + query), center, values);
+      state.quantization =
+          QuantizeRow(queries_.GetDirection(query_indices_[query]), center, values);
       state.values = values;
       active_queries_[active_count++] = query;
     }
@@ -160,18 +163,56 @@ class ItemIndex::BlockSearch {
   void ScanCluster(size_t cluster) {
     for (const uint32_t query : active_queries_)
       states_[query].next_exclusion = first_exclusions_[query];
-    const size_t end = index_.first_tiles_[cluster + 1];
-    for (size_t tile = index_.first_tiles_[cluster]; tile < end && !active_queries_.empty();
-         ++tile) {
-      const auto queries = SelectQueries(tile);
-      const size_t hit_count = ScanTile(index_.GetTile(tile), queries, hits_.data());
-      ScoreHits(tile, std::span(hits_).first(hit_count));
+    size_t tile = index_.first_tiles_[cluster];
+    size_t end = index_.first_tiles_[cluster + 1];
+    if (tile_masks_) {
+      end = std::min(end, tile_masks_->size());
+      tile = ScanPackedTiles(tile, end);
+    }
+    for (; tile < end && !active_queries_.empty(); ++tile) {
+      const Tile& bounds = index_.tiles_[tile];
+      const uint64_t mask = tile_masks_ ? (*tile_masks_)[tile] : GetFirstBits(bounds.item_count);
+      if (mask == 0) continue;
+      ScanItems(index_.GetTile(tile), bounds, mask, [tile](size_t item) {
+        return static_cast<uint32_t>(tile * kTileItemCount + item);
+      });
     }
   }
 
-  // Returns the queries that need a tile, and retires those that need no later tile either.
-  std::span<const TileQuery> SelectQueries(size_t tile_index) {
-    const Tile tile = index_.tiles_[tile_index];
+  // Scans the eligible items of the tiles from `tile` on in full tiles, while enough queries share
+  // the cost of copying them. Returns the first tile that it has not scanned.
+  size_t ScanPackedTiles(size_t tile, size_t end) {
+    constexpr size_t kMinPackingQueryCount = 8;
+    PackedTile packed(CountGroups(queries_.GetRank(), kQuadSize));
+    Tile bounds;
+    const auto scan_packed_items = [&] {
+      ScanItems(packed.GetTile(), std::exchange(bounds, {}), GetFirstBits(packed.size()),
+                [&](size_t item) { return packed.GetPosition(item); });
+      packed.Clear();
+    };
+    for (; tile < end && active_queries_.size() >= kMinPackingQueryCount; ++tile) {
+      const Tile& source = index_.tiles_[tile];
+      for (uint64_t mask = (*tile_masks_)[tile]; mask != 0;) {
+        mask = packed.AppendItems(index_.GetTile(tile), tile * kTileItemCount, mask);
+        bounds.own.Include(source.own);
+        bounds.remaining.Include(source.remaining);
+        bounds.error_norm = std::max(bounds.error_norm, source.error_norm);
+        if (packed.size() == kTileItemCount) scan_packed_items();
+      }
+    }
+    if (packed.size() > 0) scan_packed_items();
+    return tile;
+  }
+
+  // `get_position` maps the items of `item_mask` to ascending positions.
+  void ScanItems(const ItemTile& items, const Tile& bounds, uint64_t item_mask,
+                 const auto& get_position) {
+    const size_t hit_count = ScanTile(items, SelectQueries(bounds), hits_.data());
+    ScoreHits(std::span(hits_).first(hit_count), item_mask, get_position);
+  }
+
+  // Returns the queries that need `tile`, and retires those that need no later tile either.
+  std::span<const TileQuery> SelectQueries(const Tile tile) {
     size_t active_count = 0;
     size_t selected_count = 0;
     for (const uint32_t query : active_queries_) {
@@ -182,24 +223,18 @@ class ItemIndex::BlockSearch {
           .scale = state.quantization.scale,
           .min_estimate = state.ComputeMinEstimate(tile),
           .index = query};
-      selected_count += state.CanSkip(tile.own) || state.GetTileMask(tile_index) == 0 ? 0 : 1;
+      selected_count += state.CanSkip(tile.own) ? 0 : 1;
       active_queries_[active_count] = query;
-      active_count += state.CanSkip(tile.remaining) || tile_index >= state.end_tile ? 0 : 1;
+      active_count += state.CanSkip(tile.remaining) ? 0 : 1;
     }
     active_queries_.resize(active_count);
     return std::span(tile_queries_).first(selected_count);
   }
 
-  // Returns the mask of the items of `tile` that exist and are not excluded.
-  uint64_t FindEligibleItems(size_t tile, QueryState& state) const {
-    const size_t first = tile * kTileItemCount;
-    const size_t item_count = index_.tiles_[tile].item_count;
-    uint64_t mask = UINT64_MAX >> (kTileItemCount - item_count) & state.GetTileMask(tile);
-    for (; excluded_positions_[state.next_exclusion] < first + item_count; ++state.next_exclusion) {
-      const size_t position = excluded_positions_[state.next_exclusion];
-      if (position >= first) mask &= ~(uint64_t{1} << (position - first));
-    }
-    return mask;
+  // A query's calls for one cluster have ascending positions.
+  bool IsExcluded(uint32_t position, QueryState& state) const {
+    while (excluded_positions_[state.next_exclusion] < position) ++state.next_exclusion;
+    return excluded_positions_[state.next_exclusion] == position;
   }
 
   void ComputePairDots() {
@@ -208,14 +243,15 @@ class ItemIndex::BlockSearch {
   }
 
   // Computes the exact scores in one batch, so that their latencies overlap.
-  void ScoreHits(size_t tile, std::span<const TileHits> tile_hits) {
+  void ScoreHits(std::span<const TileHits> tile_hits, uint64_t item_mask,
+                 const auto& get_position) {
     candidates_.clear();
     pairs_.clear();
-    for (const auto [item_mask, query] : tile_hits) {
+    for (const auto [hit_mask, query] : tile_hits) {
       const float* features = GetScorer(query).GetFeatures().data();
-      for (uint64_t mask = item_mask & FindEligibleItems(tile, states_[query]); mask != 0;
-           mask &= mask - 1) {
-        const auto position = static_cast<uint32_t>(tile * kTileItemCount + std::countr_zero(mask));
+      for (uint64_t mask = hit_mask & item_mask; mask != 0; mask &= mask - 1) {
+        const uint32_t position = get_position(std::countr_zero(mask));
+        if (IsExcluded(position, states_[query])) continue;
         candidates_.push_back({query, position});
         pairs_.push_back({features, index_.items_.GetFeatures(index_.rows_[position]).data()});
       }
@@ -232,7 +268,8 @@ class ItemIndex::BlockSearch {
 
   const ItemIndex& index_;
   const QueryBatch& queries_;
-  const size_t first_query_;
+  const std::span<const size_t> query_indices_;
+  const TileMasks tile_masks_;
   std::vector<QueryState> states_;
   std::vector<TopEntries<ScoredRow>> best_rows_;
   std::vector<size_t> first_exclusions_;  // By query: an index in excluded_positions_.
@@ -252,10 +289,18 @@ std::vector<std::vector<ScoredRow>> ItemIndex::Search(const QueryBatch& queries,
   DSGD_CHECK(queries.GetSimilarity() == similarity_ && queries.GetRank() == items_.rank);
   DSGD_CHECK(top_k > 0 && filters.size() == queries.size());
   std::vector<std::vector<ScoredRow>> rankings(queries.size());
-  for (size_t first = 0; first < queries.size(); first += kBlockQueryCount) {
-    const size_t count = std::min(kBlockQueryCount, queries.size() - first);
-    BlockSearch(*this, queries, first, top_k, filters.subspan(first, count))
-        .Run(std::span(rankings).subspan(first, count));
+  std::map<const void*, std::vector<size_t>> queries_by_masks;
+  for (size_t query = 0; query < queries.size(); ++query) {
+    const TileMasks& masks = filters[query].tile_masks;
+    if (!masks || !masks->empty())
+      queries_by_masks[masks ? masks->data() : nullptr].push_back(query);
+  }
+  for (const auto& [masks, indices] : queries_by_masks) {
+    for (size_t first = 0; first < indices.size(); first += kBlockQueryCount) {
+      const size_t count = std::min(kBlockQueryCount, indices.size() - first);
+      BlockSearch(*this, queries, std::span(indices).subspan(first, count), top_k, filters)
+          .Run(rankings);
+    }
   }
   return rankings;
 }

@@ -23,7 +23,8 @@
 namespace dsgd {
 
 // By tile, the bits of the eligible ones among ItemIndex::GetTileRows. No item of a tile beyond the
-// last mask is eligible. Without a value, all items are.
+// last mask is eligible. Without a value, all items are. Queries that share their masks, at the
+// same address, are faster together.
 using TileMasks = std::optional<std::span<const uint64_t>>;
 
 // What one query leaves out.

@@ -111,6 +111,41 @@ TEST_P(SearchTest, HandlesAnyNumberOfQueriesItemsAndResults) {
   ExpectExactOnEveryTarget({9, 8, 1, 1}, {3000, 8, 1, 2}, 100);
 }
 
+// Many queries with one set of masks scan packed tiles, and few the index's own.
+TEST_P(SearchTest, RanksOnlyTheItemsOfTheMasks) {
+  const TestRows queries(90, 21, 0.5F, 1);
+  const TestRows items(9000, 21, 0.5F, 2);
+  const ItemIndex index(GetParam(), items.GetRows(), {IdType::kInt64, &items.ids});
+  const std::array<uint64_t, 5> percentages = {40, 1, 95, 30, 0};
+  const auto is_eligible = [&](size_t group, uint32_t row) {
+    return HashCounter(group, row) % 100 < percentages[group];
+  };
+  std::vector<std::vector<uint64_t>> masks(percentages.size());
+  for (size_t group = 0; group < masks.size(); ++group) {
+    for (size_t tile = 0; tile < index.GetTileCount(); ++tile) {
+      uint64_t& mask = masks[group].emplace_back();
+      for (int item = 0; const uint32_t row : index.GetTileRows(tile))
+        mask |= uint64_t{is_eligible(group, row)} << item++;
+    }
+  }
+  const auto exclusions = DrawExclusions(queries.ids.size(), items.ids.size());
+  auto all_exclusions = exclusions;
+  std::vector<ItemFilter> filters;
+  for (size_t query = 0; query < exclusions.size(); ++query) {
+    const size_t group = query < 10 ? query % 5 : query % 3;
+    filters.push_back({.excluded_rows = exclusions[query], .tile_masks = masks[group]});
+    for (uint32_t row = 0; row < items.ids.size(); ++row) {
+      if (!is_eligible(group, row)) all_exclusions[query].push_back(row);
+    }
+  }
+  const QueryBatch batch(GetParam(), queries.GetRows(), kGlobalBias);
+  for (const size_t top_k : {1, 10, 200}) {
+    EXPECT_TRUE(index.Search(batch, top_k, filters) ==
+                RankExhaustively(queries, items, top_k, all_exclusions))
+        << "top_k " << top_k;
+  }
+}
+
 // The items differ by less than the quantization error, or not at all.
 TEST_P(SearchTest, OrdersNearlyEqualItemsExactly) {
   TestRows items(500, 32, 0, 2);
