@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Time `dsgd refresh` on shares of one day of a generated log with text ids, in Parquet.
 
-The rate leaves out the reading of the model. Times are medians of three runs, with the rate's range.
+The rate leaves out the reading of the model. Each cell is the median of three runs.
 """
 
 from __future__ import annotations

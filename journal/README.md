@@ -17,5 +17,6 @@ The record of why dsgd is as it is: each decision with its options, numbers, fai
 | Storage | [Storage](design/storage-design.md), [a night's disk](design/night-disk.md), [segment copies](design/segment-copies.md), [handover](design/handover.md), [publishing](design/publishing.md), [restoration](design/version-restoration.md) | [storage](bugs/storage), [publishing](bugs/publishing) |
 | Metadata | [etcd, leadership and recovery](design/metadata-design.md), [creation and backup](design/catalog-lifecycle.md), [priorities](design/priorities.md) | [metadata](bugs/metadata) |
 | Quality gate | [The gate](design/quality-gate.md), [candidates](design/candidates.md), [groups](design/user-groups.md) | [gate](bugs/gate) |
+| Between the nights | [Refresh](design/refresh.md), [the items of a group](design/group-items.md), [deleting users](design/excluded-users.md), [top-k](design/top-k.md) | |
 | Clients and operation | [Times of commands](measurements/command-times.md), [the status page](design/status-page.md) | [clients](bugs/clients), [operations](bugs/operations) |
 | Speed | [The new epochs](measurements/epochs-on-machines.md), [separate machines](measurements/scale.md), [a cluster's epoch](measurements/cluster-epoch.md), [build time](measurements/build-time.md), [CI](measurements/ci-time.md) | |
