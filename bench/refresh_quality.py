@@ -20,6 +20,7 @@ import pandas as pd
 from dsgd_cli import run_json
 from split_metrics import Floats, Ranker, read_rows
 
+FIRST_DAY = np.datetime64("2027-01-01")
 AMONG_NEW_ITEMS = "new items, ranked among themselves"
 
 Factors = tuple[Floats, Floats]
@@ -50,11 +51,15 @@ def train_models(
     arguments: argparse.Namespace, history: pd.DataFrame, events: pd.DataFrame, directory: Path
 ) -> dict[str, Factors]:
     for name, rows in {"history": history, "events": events}.items():
-        rows[["user_id", "item_id"]].to_parquet(directory / name, index=False)
+        rows.assign(day=FIRST_DAY + rows.day.to_numpy("timedelta64[D]")).to_parquet(
+            directory / name, index=False
+        )
     options = ["--objective=plays", "--rank", arguments.rank, "--progress=none", "--overwrite"]
+    options += ["--trend-exponent", arguments.trend_exponent]
     for name, inputs in {"stale": ["history"], "retrained": ["history", "events"]}.items():
-        paths = [directory / path for path in inputs]
-        run_json(arguments.dsgd, "train", *paths, *options, "--output", directory / name)
+        until = FIRST_DAY + np.timedelta64(history.day.max() + len(inputs), "D")
+        window = [*(directory / path for path in inputs), "--time-column=day", "--until", until]
+        run_json(arguments.dsgd, "train", *window, *options, "--output", directory / name)
     refresh = [
         "refresh",
         directory / "stale",
@@ -75,7 +80,9 @@ def train_models(
         "retrained": read_factors(directory / "retrained", stale),
         "refreshed": read_factors(directory / "refreshed", stale),
     }
-    stale[1][:, -1] = np.bincount(history.drop_duplicates().item_id, minlength=len(items))
+    stale[1][:, -1] = np.bincount(
+        history.drop_duplicates(["user_id", "item_id"]).item_id, minlength=len(items)
+    )
     return models
 
 
@@ -136,6 +143,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nights", type=int, default=12)
     parser.add_argument("--rank", type=int, default=128)
     parser.add_argument("--event-weight", type=float, default=1)
+    parser.add_argument("--trend-exponent", type=float, default=0)
     parser.add_argument("--new-users", type=float, default=0)
     parser.add_argument("--sample-users", type=int, default=5000, help="per night and slice")
     return parser.parse_args()

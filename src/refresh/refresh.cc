@@ -144,6 +144,11 @@ class RefreshWriter {
           SelectChangedRows(layout, Side::kUsers, std::move(users.stripes[index]));
       shards[index].items =
           SelectChangedRows(layout, Side::kItems, std::move(items.columns[index]));
+      if (!model_.GetInfo().HasTrendScales(Side::kItems)) return;
+      // All pairs of a new item are recent, so it has the trend of the model's newest items.
+      const std::span<std::byte> rows = shards[index].items.rows.AsMutableSpan<std::byte>();
+      for (size_t offset = 0; offset < rows.size(); offset += layout.row_bytes)
+        layout.GetState(&rows[offset]).SetTrendScale(items.max_trend_scale);
     });
     return shards;
   }
@@ -193,6 +198,7 @@ class RefreshWriter {
         {kRefreshKey, {{"model_digest", metadata_.digest}, {"new_user_count", new_user_count_}}}};
     for (const char* key : {"format_version", "global_bias", "value_scale", "options"})
       metadata[key] = model_.GetMetadata().at(key);
+    metadata["trend_exponent"] = model_.GetInfo().trend_exponent;
     const ModelInfo info = ModelInfo::Parse(metadata);
     output.PrepareModel(metadata);
     RunParallelFor(executor_, 2 * shards.size(), [&](size_t index) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <mutex>
 #include <optional>
 
 #include "model/kernel/solver.h"
@@ -98,9 +99,15 @@ Buffer SelectRows(const RowLayout& layout, const Buffer& rows, std::span<const u
 TouchedItems GatherItems(const FactorSource& model, const SegmentData& events,
                          uint64_t min_pair_count, Executor& executor) {
   RowGatherer gatherer(RowLayout(model.GetInfo().rank), events, Side::kItems, executor);
-  Matrix gramian =
-      ComputeItemGramian(model, executor, std::bind_front(&RowGatherer::AddBatch, &gatherer));
-  return {std::move(gatherer).Finish(min_pair_count), std::move(gramian)};
+  std::mutex mutex;
+  float max_trend_scale = 1;
+  Matrix gramian = ComputeItemGramian(model, executor, [&](const FactorBatch& batch) {
+    gatherer.AddBatch(batch);
+    if (batch.trend_scales.empty()) return;
+    const std::lock_guard lock(mutex);
+    max_trend_scale = std::max(max_trend_scale, std::ranges::max(batch.trend_scales));
+  });
+  return {std::move(gatherer).Finish(min_pair_count), std::move(gramian), max_trend_scale};
 }
 
 TouchedUsers GatherUsers(const FactorSource& model, const SegmentData& events,

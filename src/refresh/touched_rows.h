@@ -29,7 +29,8 @@ struct TouchedPart {
 
 struct TouchedItems {
   std::vector<TouchedPart> columns;
-  Matrix gramian;  // As from ComputeItemGramian.
+  Matrix gramian;             // As from ComputeItemGramian.
+  float max_trend_scale = 1;  // Of all the model's items.
 };
 
 struct TouchedUsers {

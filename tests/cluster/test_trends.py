@@ -111,6 +111,21 @@ def test_fold_ins_refreshes_and_warm_starts_use_the_trained_vectors(log, tmp_pat
     assert results[0][2] == results[1][2]
 
 
+def test_the_new_items_of_a_refresh_have_the_largest_trend(log, tmp_path):
+    new_items = []
+    for exponent in (0, 1):
+        model, refresh = tmp_path / f"model{exponent}", tmp_path / f"refresh{exponent}"
+        items = train_model(log, model, *NIGHT, f"--trend-exponent={exponent}")[1]
+        later = ["--time-column=time", f"--since={format_day(LAST_DAY)}"]
+        run_dsgd("refresh", model, log, *later, "--output", refresh)
+        new_items.append(dsgd.load_factors(refresh).items.features)
+    scale = items.trend_scale.max()
+    assert scale > 2 and set(pd.read_parquet(refresh / "items.parquet").trend_scale) == {scale}
+    np.testing.assert_allclose(new_items[0], new_items[1] / scale, atol=5e-2 * new_items[0].std())
+    result = run_dsgd_json("recommend", model, "--refresh", refresh, "--user=3")
+    assert not {item["id"] for item in result["items"]} <= set(items.index)
+
+
 def test_a_cluster_trains_publishes_and_imports_the_same_model(shared_cluster, log, tmp_path):
     local, items = train_model(log, tmp_path / "local", *NIGHT, *SAMPLE)
     published = tmp_path / "published"
