@@ -35,6 +35,8 @@ reported for 1 s. Those moved 23 GB until second 21. It chose targets in turn, s
 
 Workers of one host may share a disk, so a host is idle only if all of them are. The first version avoided busy targets at all times. A test of even placement failed, because the first idle nodes got every copy.
 
+On 16 machines afterwards, the last worker finished 7 s after a night's comparison, and the median one 0.5 s. Cold jobs took 9 to 10 s, with a median of 5 to 6 s. No disk was as slow there as in the large run.
+
 **The benchmark's commit of 3 to 4 s** is the disk. That night writes 2.6 GB of shards. One virtual disk took them in 1.1 s, and minutes later sustained only 0.9 to 1.5 GB/s.
 The guesses of a token bucket, of discards and of new blocks were wrong: idle time, deletions and overwriting did not change the rate. Why release 0.5.0 met the fast state more often is not known.
 

@@ -25,9 +25,12 @@ This cause is inferred from the samples and the code. It was not reproduced: a s
 | Slices of 32 KiB are compressed with zstd at level 1, instead of dropping the byte positions that are 0 | A cold job's segment takes 86 MB instead of 115, and a night's 240 instead of 278 |
 | Within a part, compression of a buffer ends at the first slice that loses less than an eighth | Compressing all would give 83 and 222 MB, at 2 ns per byte |
 | A night touches as many bytes as its snapshot has while it reads the new day | Calculated: 1 s. New pages took 7.7 of the merge's 62 core-seconds, and reading leaves half of the cores idle |
+| The rows' pages are reserved up to three quarters of the memory limit, instead of half | Calculated: 1.5 s. A night of 19 GB per worker spent half of its first pass on new pages |
 
 The sizes are of one of three segments of `synthetic:users=900000,items=1500000,days=30`, computed from its stored files. Text ids shrink to 0.44, counts to 0.13, routes to 0.06 and blocks to 0.95.
 The target has fewer items per user, so its calculated saving is 15%, or 4 s on a slow host. With four workers on four busy cores, where bytes are free, the phase took 1.2 s instead of 0.8, in one run each.
+
+On 16 machines, with all but the last change, a night's copies took 10 s on the median worker and 23 s on the last, a receiver that lost 10 s to other tenants. No worker was declared dead in three jobs.
 
 ## Not built
 

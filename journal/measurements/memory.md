@@ -165,3 +165,19 @@ with `--replicas 1 --rank 4` and a limit of 1.03 times the estimate; one run eac
 | 8, `--half-life` | 470, 819 | 683, **694** |
 
 The peaks include the process itself. Under a generous limit they are up to 1.4 times the estimate, because a worker then keeps its sent bundles and free pages.
+
+## The ranking
+
+The estimate counted the ranking of the user sample for every replica, with the scratch memory of an earlier ranker. Only owners rank, and after two failures a worker owns at most three
+segments. The scans grow with the threads, and no rows travel meanwhile. Generated plays with validation on 6 workers, two of which are killed after the second epoch, so that one holds five replicas.
+The limit is 1.05 times the estimate. Private MB, one run each:
+
+| Pairs, rank, threads | Warm and compared | Peak | Estimate before | After |
+|---|---|---|---|---|
+| 60M, 16, 2 | Yes | 450 | 884 | Within 25% |
+| 60M, 128, 8 | Yes | 915 | 1,451 | Within 25% |
+| 120M, 16, 2 | No | 645 | 1,076 | 749 |
+| 120M, 128, 4, with visits | Yes | 1,339 | 2,154 | **1,730** |
+
+The first two were measured under the earlier limit, and a unit test holds them. The last misses the goal of 25% by four points. Without validation the estimate was 1.2 times the peak.
+It assumes the ring's parcels and the largest possible sample. Visits have no term of their own, because their passes stayed below the ring's peaks.
