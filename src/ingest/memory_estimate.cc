@@ -32,11 +32,6 @@ constexpr uint64_t kPackedBytesPerRating = 4;
 constexpr uint64_t kBufferBytes = 64 << 20;
 constexpr double kEncodedStripeCount = 16;  // At once, by one replica.
 constexpr uint64_t kRouteBytesPerStop = 2;
-// Of model/validation/column_ranker.cc.
-constexpr uint64_t kRankingCounterBytesPerUser = 256;
-constexpr uint64_t kScanBytesPerUser = 136;
-constexpr uint64_t kScanBytesPerItem = 36;
-constexpr uint32_t kMaxOwnedSegmentCount = 3;  // After the failure of two neighbours.
 
 uint64_t GetStripeCount(const JobSize& size) {
   return std::max(size.max_stripe_count,
@@ -96,6 +91,11 @@ uint64_t GetPreviousRowBytes(const JobSize& size) {
 
 // Returns the bytes that a worker needs only while it ranks the user sample. Only owners rank.
 uint64_t EstimateRankingBytes(const JobSize& size) {
+  // Of model/validation/column_ranker.cc.
+  constexpr uint64_t kRankingCounterBytesPerUser = 256;
+  constexpr uint64_t kScanBytesPerUser = 136;
+  constexpr uint64_t kScanBytesPerItem = 36;
+  constexpr uint32_t kMaxOwnedSegmentCount = 3;  // After the failure of two neighbours.
   // A user's row is decoded, unpacked and quantized, and each candidate pair has a counter.
   const auto estimate_user_bytes = [](uint64_t row_bytes) {
     return row_bytes == 0 ? 0 : row_bytes * 11 / 4 + kRankingCounterBytesPerUser;
