@@ -29,7 +29,8 @@ def measure_refresh(dsgd: Path, directory: Path) -> dict[str, float]:
     user_seconds, system_seconds, peak_kibibytes = map(float, process.stderr.split()[-3:])
     result = json.loads(process.stdout)
     seconds = sum(result["seconds"][phase] for phase in PHASES[1:])
-    return result["seconds"] | {
+    return {
+        **result["seconds"],
         "events": result["event_count"],
         "users": result["user_count"],
         "cpu": user_seconds + system_seconds,

@@ -25,7 +25,7 @@ CPU time relative to all items, for the top 30 of 323K users and 48K items in 40
 | **Users sorted by group, whose items are packed into full tiles during the scan**; one profile | 1.30 | 1.35 | 0.97 | 0.80 | As the first |
 
 With masks alone, the k-th best eligible item has a lower score, so the norms rule out fewer tiles, and most items of each are ineligible. An index per group fixes that
-only for the groups that its budget holds. Packing costs about 20 scans of a tile, which a group's users share; fewer than 8 use the masks.
+only for the groups that its budget holds. Packing a tile costs a calculated 20 scans of it, which a group's users share; fewer than 8 use the masks.
 
 `bench/group_top_k.py`, medians of three alternating runs, including the reading of both tables:
 

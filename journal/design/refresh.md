@@ -49,8 +49,8 @@ A "day" of the real logs is an equal share of their rows. On the generated log, 
 
 ## Speed
 
-The goal is 10M events a second on 8 cores, so 800 ns of CPU time per event. The steps take 25 ns per pair. The rest is ingest, and about
-3 µs per active user for two rotations and 512 written bytes, so the rate falls with the events per user.
+The goal is 10M events a second on 8 cores, so 800 ns of CPU time per event. The steps take 30 ns per pair. The table below fits 230 ns per event and
+3.5 µs per active user, for its id, two rotations and 512 written bytes, so the rate falls with the events per user.
 
 `bench/refresh_speed.py`: a model of 2M users, text ids in Parquet, on 3 CPUs of a heavily loaded AMD EPYC. Only the CPU times are comparable.
 
