@@ -113,8 +113,7 @@ def measure_window(arguments: argparse.Namespace, rows: pd.DataFrame, end: int) 
     models = {"no trends": (users, items / scales), "dsgd": (users, items)}
     models["chart"] = create_charts(pairs, markets)
     if arguments.als:
-        als_users, als_items = models["ALS"] = tune_als(pairs, rankers["all"])
-        models["ALS, scaled"] = als_users, als_items * scales
+        models["ALS"] = tune_als(pairs, rankers["all"])
     ndcgs = pd.DataFrame(
         {
             label: {name: ranker.compute_ndcg(*model) for name, ranker in rankers.items()}

@@ -72,7 +72,8 @@ std::vector<CandidatePair> ListCandidatePairs(const schema::SampledUsers& users,
         pair.slot < users.user_count() && (index == 0 || pairs[index - 1].slot <= pair.slot),
         kRankingSubject, "slot of a scored pair");
     if (std::isfinite(pair.score))
-      group.push_back({pair.slot, index, pair.score * scales.GetScale(pair.trend_level)});
+      group.push_back({pair.slot, index,
+                       pair.score * scales.GetScale(static_cast<TrendLevel>(pair.trend_level))});
     if (index + 1 < pairs.size() && pairs[index + 1].slot == pair.slot &&
         pairs[index + 1].is_compared == pair.is_compared) {
       continue;

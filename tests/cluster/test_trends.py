@@ -46,7 +46,8 @@ def compute_trends(rows, has_later_rows):
     ages = ages[ages >= (0 if has_later_rows else 1)]
     weights = ages.map({0: 16, 1: 8} | dict.fromkeys(range(2, 8), 1)).fillna(0)
     items = weights.groupby("item_id").agg(["sum", "size"])
-    return (items["sum"] + weights.max()) / (items["size"] * weights.mean() + weights.max())
+    ratios = (items["sum"] + weights.max()) / (items["size"] * weights.mean() + weights.max())
+    return (ratios**2 + 9) / 10
 
 
 @pytest.mark.parametrize("options", [[], ["--refit"], ["--half-life=3d", "--grid-size=7"]], ids=str)
@@ -54,7 +55,7 @@ def test_vectors_are_the_trained_ones_times_a_power_of_the_trend(log, tmp_path, 
     plain = train_model(log, tmp_path / "plain", *NIGHT, *options, "--trend-exponent=0")[1]
     items = train_model(log, tmp_path / "scaled", *NIGHT, *options, "--trend-exponent=0.7")[1]
     trends = compute_trends(pd.read_parquet(log), "--refit" in options)
-    assert trends.max() > 10 * trends.min()
+    assert trends.max() > 2 * trends.min()
     assert np.abs(np.log2(items.trend_scale / trends**0.7)).max(skipna=False) < 0.7 / 32 + 1e-6
     expected = np.stack(plain.features) * items.trend_scale.to_numpy()[:, None]
     np.testing.assert_allclose(np.stack(items.features), expected, rtol=1e-6)
@@ -70,7 +71,7 @@ def test_the_chosen_exponent_ranks_the_next_day_better(log, tmp_path, options):
     status = train_model(log, tmp_path / "chosen", *NIGHT, *options)[0]
     plain = train_model(log, tmp_path / "plain", *NIGHT, *options, "--trend-exponent=0")[0]
     validations = {entry["exponent"]: entry["validation"] for entry in status["trend_validations"]}
-    assert list(validations) == [0, 0.125, 0.25, 0.5, 1]
+    assert list(validations) == [0, 0.25, 0.375, 0.5, 1]
     assert status["validation"] == validations[status["trend_exponent"]]
     assert "--early-stopping=2" in options or validations[0] == plain["validation"]
     next_day = ["--test", log, *list_night_options(LAST_DAY + ("--refit" in options), LAST_DAY + 1)]
@@ -82,16 +83,17 @@ def test_the_chosen_exponent_ranks_the_next_day_better(log, tmp_path, options):
 
 
 @pytest.mark.parametrize("options", [["--refit"], SAMPLE], ids=str)
-def test_a_hit_of_only_the_held_out_day_chooses_no_trend(tmp_path, options):
+def test_only_the_committed_trend_has_the_held_out_day(tmp_path, options):
     rows = create_genre_log(3000, 1000, 120_000, LAST_DAY + 1)
     is_hit = (rows.time == format_day(LAST_DAY)) & (rows.index % 2 == 0)
     rows.assign(item_id=rows.item_id.mask(is_hit, 980 + rows.user_id % 20)).to_parquet(
         tmp_path / "log"
     )
-    status = train_model(tmp_path / "log", tmp_path / "model", *NIGHT, *options)[0]
+    job = [*NIGHT, *options, "--trend-exponent=1"]
+    status, items = train_model(tmp_path / "log", tmp_path / "model", *job)
     ndcgs = [entry["validation"]["ndcg_at_10"] for entry in status["trend_validations"]]
-    # Those items have a committed trend of about 5, with which the held-out day would score 0.5.
-    assert max(ndcgs) < 1.25 * ndcgs[0]
+    assert items.trend_scale.loc[980:].min() > 2 * items.trend_scale.loc[:979].median()
+    assert ndcgs[1] == pytest.approx(ndcgs[0], rel=0.1)
 
 
 def test_fold_ins_refreshes_and_warm_starts_use_the_trained_vectors(log, tmp_path):
@@ -130,11 +132,14 @@ def test_a_cluster_trains_publishes_and_imports_the_same_model(shared_cluster, l
     local, items = train_model(log, tmp_path / "local", *NIGHT, *SAMPLE)
     published = tmp_path / "published"
     job = ["submit", log, "--model=trends", *NIGHT, *SAMPLE, "--wait"]
-    for options in (["--publish", published, "--publish-top-k=5"], ["--regularization=0.9"]):
+    for options in (
+        ["--publish", published, "--publish-top-k=5"],
+        ["--regularization=0.9", "--max-regression=0.5"],
+    ):
         status = shared_cluster.run_json(*job, *options)  # The second has cached partitions.
         assert status["trend_exponent"] > 0
     keys = ("digest", "trend_validations", "catalog_coverage", "without_trends")
-    expected = train_model(log, tmp_path / "second", *NIGHT, *SAMPLE, *options)[0]
+    expected = train_model(log, tmp_path / "second", *NIGHT, *SAMPLE, options[0])[0]
     assert [status[key] for key in keys] == [expected[key] for key in keys]
 
     shared_cluster.run("model", "import", "imported-trends", published)
@@ -179,8 +184,9 @@ def test_the_gate_compares_models_without_their_trends(shared_cluster, tmp_path,
 
 def test_the_gate_refuses_a_harmful_exponent(shared_cluster, tmp_path):
     model = GatedModel(shared_cluster, tmp_path / "log")
-    stationary = create_genre_log(3000, 1000, 150_000, 15)
-    model.expect_refusal("trend", stationary, *list_nightly_options(14, 10), "--trend-exponent=2")
+    rows = create_genre_log(3000, 1000, 150_000, 15)
+    rows.item_id += 1000 * ((rows.time == "2026-03-13") & (rows.index % 2 == 0))  # For one day.
+    model.expect_refusal("trend", rows, *list_nightly_options(14, 10), "--trend-exponent=2")
 
 
 def test_python_sets_the_exponent(log, tmp_path):

@@ -19,7 +19,7 @@ std::vector<double> ListTrendExponents(const TrainingOptions& options,
                                        const DatasetSummary& summary) {
   if (options.trend_exponent.value_or(0) > 0) return {0, *options.trend_exponent};
   if (options.trend_exponent || !summary.has_trends || !summary.has_validation_time) return {0};
-  return {0, 0.125, 0.25, 0.5, 1};
+  return {0, 0.25, 0.375, 0.5, 1};
 }
 
 int ChooseTrendExponent(std::span<const std::vector<float>> ndcgs) {

@@ -32,8 +32,11 @@ TrendLevel ComputeLevel(const RecencySums& item, const RecencySums& all_items,
                         double prior_weight) {
   const double mean_recency = static_cast<double>(all_items.recency) /
                               static_cast<double>(std::max<uint64_t>(all_items.pair_count, 1));
-  return RoundToLevel((static_cast<double>(item.recency) + prior_weight) /
-                      (static_cast<double>(item.pair_count) * mean_recency + prior_weight));
+  const double ratio = (static_cast<double>(item.recency) + prior_weight) /
+                       (static_cast<double>(item.pair_count) * mean_recency + prior_weight);
+  // Ratios below this one predict little: a hit gains few new pairs once most fans have one.
+  constexpr double kWeakRatio = 3;
+  return RoundToLevel((ratio * ratio + kWeakRatio * kWeakRatio) / (1 + kWeakRatio * kWeakRatio));
 }
 
 RecencySums IncludeLaterPairs(const RecencySums& sums) {

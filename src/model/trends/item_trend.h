@@ -1,5 +1,6 @@
-// An item's trend is the recency of its pairs, relative to that of all pairs. A model of plays may
-// scale each item's vector by a power of it. journal/design/item-trends.md has the measurements.
+// An item's trend rises with the recency of its pairs, relative to that of all pairs. A model of
+// plays may scale each item's vector by a power of it. journal/design/item-trends.md has the
+// measurements.
 #pragma once
 
 #include <array>

@@ -213,8 +213,9 @@ TEST(TrendTest, OnlyTheCommittedTrendHasTheLaterPairs) {
   EXPECT_EQ(average.committed, 0);
   const ItemTrend released = ItemTrend::Compute({0, 0, 100'000}, all_items);
   EXPECT_EQ(released.validated, 0);
-  EXPECT_EQ(released.committed, 65);  // 16 log2(16 / 0.951)
-  EXPECT_EQ(ItemTrend::Compute({1'000'000, 0, 0}, all_items).validated, INT8_MIN);
+  EXPECT_EQ(released.committed, 78);  // 16 log2(((16 / 0.951)^2 + 9) / 10)
+  EXPECT_EQ(ItemTrend::Compute({1'000'000, 0, 0}, all_items).validated, -2);
+  EXPECT_EQ(ItemTrend::Compute({1000, 8000, 0}, {1'000'000, 8000, 0}).validated, INT8_MAX);
 }
 
 TEST(TrendTest, ChoosesNoExponentWhoseGainIsNoise) {
