@@ -1,8 +1,9 @@
 """Jobs and model versions on a cluster."""
 
+import contextlib
 import tempfile
 import uuid
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any, Unpack, cast
 
@@ -17,6 +18,18 @@ from dsgd._factors import Factors, load_factors
 from dsgd._inputs import Ratings, StagedInputs
 from dsgd._model import Model
 from dsgd._types import JobOptions, JobStatus, Location
+
+
+@contextlib.contextmanager
+def remove_files_if_refused(staged: StagedInputs) -> Iterator[None]:
+    """Delete the newly staged files if the request fails, unless its outcome is unknown."""
+    try:
+        yield
+    except ClusterUnavailableError:
+        raise  # The job or publication may exist and need its input.
+    except Exception:
+        staged.remove_new_files()
+        raise
 
 
 class Job:
@@ -93,7 +106,7 @@ class Cluster:
         if request_id is None:
             request_id = uuid.uuid4().hex
         staged = StagedInputs(self._staging_directory, request_id)
-        try:
+        with remove_files_if_refused(staged):
             status = self._run(
                 "submit",
                 *staged.add_input(ratings),
@@ -105,11 +118,6 @@ class Cluster:
                 request_id=request_id,
                 **options,
             )
-        except ClusterUnavailableError:
-            raise  # The job may exist and need its input.
-        except Exception:
-            staged.remove_new_files()
-            raise
         return Job(status["job_id"], self._options, staged)
 
     def get_job(self, job_id: str) -> Job:
@@ -190,7 +198,7 @@ class Cluster:
     ) -> int:
         """Write a version from the workers to a shared directory or s3://; return its number."""
         staged = StagedInputs(self._staging_directory, request_id)
-        try:
+        with remove_files_if_refused(staged):
             result = self._run(
                 "model",
                 "publish",
@@ -204,11 +212,6 @@ class Cluster:
                 overwrite=overwrite,
                 request_id=request_id,
             )
-        except ClusterUnavailableError:
-            raise  # The publication may continue and need its input.
-        except Exception:
-            staged.remove_new_files()
-            raise
         staged.remove_files()
         return int(result["version"])
 

@@ -1,9 +1,7 @@
 """--group-items and --exclude-file, against a ranking of every item in NumPy."""
 
 import json
-import os
 import threading
-from unittest import mock
 
 import dsgd
 import numpy as np
@@ -219,6 +217,7 @@ def test_restrictions_on_s3_survive_crashes(
     directory,
     start_cluster,
     tmp_path,
+    monkeypatch,
     blocked_path,
 ):
     prefix = f"{s3_server.bucket}/restricted-{blocked_path[1]}"
@@ -232,10 +231,9 @@ def test_restrictions_on_s3_survive_crashes(
             is_reached.set()
             is_released.wait()
 
-    with (
-        run_proxy(s3_server, block_request) as environment,
-        mock.patch.dict(os.environ, environment),
-    ):
+    with run_proxy(s3_server, block_request) as environment:
+        for name, value in environment.items():
+            monkeypatch.setenv(name, value)
         try:
             cluster = start_cluster(3, "--threads", 1)
             options = ["--group-items", f"s3://{prefix}/licensed", "--publish-top-k", TOP_K]
