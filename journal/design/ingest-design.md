@@ -30,7 +30,7 @@ maximum of that many Poisson counts. It is an estimate, so the largest block can
 
 | Round | Work | Communication |
 |---|---|---|
-| 0 | Worker 0 lists the input, and assigns splits as the workers ask for them. Read splits and send each row by user hash, to a grid predicted from the estimated row count. Receivers replace ids by indices and merge repeated pairs as rows arrive. | Exchange |
+| 0 | Worker 0 lists the input, and assigns splits as the workers ask for them. Read splits and [send each row](ingest-bytes.md) by user hash, to a grid predicted from the estimated row count. Receivers replace ids by indices and merge repeated pairs as rows arrive. | Exchange |
 | 1 | Sum the row counts. | Reduction |
 | 2 | Give each pair its final value and role, and count the pairs. This fixes d. | Reduction |
 | 3 to 5 | Offer hashes of the text ids of items, request each id from one worker, and [send it once](item-id-exchange.md). | Exchanges |
@@ -42,7 +42,7 @@ maximum of that many Poisson counts. It is an estimate, so the largest block can
 | 11 | Assign columns, select the head and send each segment its stops. | Exchange |
 | 12 | Build routes, and sort and pack the blocks. | Reduction |
 | 13 | Send the pairs of sampled users to the items' home columns, and the core to the last stripe. | Exchange |
-| 14 | Read the stored shards of the worker's own stripes, and send their rows. | Exchange, reduction (warm start) |
+| 14 | Send the rows of the stored shards of the worker's own stripes. Unless all users are needed, they were read and reduced beside the earlier rounds. | Exchange, reduction (warm start) |
 | 15 | Assemble initial shards. | None |
 
 `--min-item-pairs` adds three rounds after round 6, which count the items as rounds 9 and 10 do and drop the rare ones. [Their costs](ingest-rounds.md) are mostly bytes on the links.
@@ -55,7 +55,7 @@ of degree 8, and their largest value is a table of 64 d weights plus the heavy r
 
 A worker's index in these rounds is a **slot**. Until the first pass, every slot keeps the bundles that it has sent. If
 a worker is lost, the coordinator moves its slot to an idle worker, such as its restarted process, or else to one that
-then runs two. The lost worker's splits are dealt out to all slots and read again. The others send the new slot their
+then runs two, preferably a spare. The lost worker's splits are dealt out to all slots and read again. The others send the new slot their
 bundles again and keep their own progress. From then on each segment is copied to its standbys as soon as it is built.
 
 The job starts a new attempt instead if a slot has sent more than an eighth of its memory limit, or than the job leaves of it, and so kept nothing, if

@@ -45,6 +45,16 @@ The first two left the benchmark's checksum unchanged.
 **Wrong guess:** that a mispredicted grid, which every event log has, sends all users again. Stripes are hash ranges, so only those at a segment's ends cross the network: 5 MB here.
 The memory estimate had the same error, at 22 bytes per pair.
 
+## Later changes
+
+| Change | Its own effect |
+|---|---|
+| Offers list the items of a bitmap, so the pairs are counted once instead of twice. A cached dictionary is already in order | `OfferItemIds` takes 1.2 CPU seconds instead of 3.1, for 53M pairs on 4 workers |
+| The previous version's shards are read during the earlier rounds, one at a time, and reduced to their items and the users that a sample is likely to have. A shard with too few of those is read again | That round had taken 2.3 s on 8 machines, and 8.6 s after the ranges had moved. Not timed on machines since |
+| A chart's ids are one string | `MoveUsers` had cost each of 128 workers 0.5 CPU seconds, most of it in `malloc` and serial |
+
+The profile after the merge is now flat: no function has over 4%, except the kernel's clearing of new pages. A worker's 26 stripes leave a fifth of 8 threads' time idle while they are built, about 0.5 s, which was left.
+
 ## Rounding of play values
 
 NDCG@10 of `dsgd train` with a half-life, as the mean of three seeds, or of two for the short half-lives. The columns are the spacing's largest share of the standard deviation.

@@ -7,8 +7,11 @@
 
 `src/ingest/cache` has the code. Each worker keeps one **snapshot**: its users in hash order, each with its pairs and an entry per row,
 and a dictionary of items. Round 2 of [ingest](ingest-design.md) decodes it, adds the rows that were read, drops the expired partitions,
-weighs the rows, and encodes the next snapshot, in one pass over each user. Ids are hashed and looked up once per job, not per day.
+weighs the rows, and encodes the next snapshot, in one pass over each user.
 
+- **Items keep their indices.** The dictionary is stored in (hash, id) order. A job merges the new day's items into it without a hash table, gives them free indices, and never sorts it again.
+  Pairs are translated only if they come from a second snapshot. The ids of expired items stay for one more job.
+- **Rows stay grouped by pair.** The new rows are inserted in place, and a pair's sum is the difference of two prefix sums, if those are exact. Only pairs with several series take the general path.
 - **Rows, not sums.** A decayed row is rounded before it is summed, so a sum per day would change the bits. A row whose time is its
   partition's takes 1 byte, a time of day 3 to 5 more, and a pair 3 or 4.
 - **Keys.** A partition's key covers its files' versions, their layout and every input option that is not applied later
@@ -19,16 +22,18 @@ weighs the rows, and encodes the next snapshot, in one pass over each user. Ids 
 - **The plan.** Workers load and verify their snapshots while worker 0 lists the input, and offer hash ranges and keys. Worker 0 gives each
   hash to the offer with the most rows. A partition that the **sources** cover is not read. One that they cover in part is read for the other users.
 - **Moved ranges.** A source sends the blocks that another worker needs, with only their items. They are bundles of round 0, so the
-  recovery of that round applies. If a source's worker is replaced, its partitions are read again for its users.
+  recovery of that round applies. A replacement that has the source's snapshot on its disk serves it again. Otherwise the partitions are read again for its users.
+- **Lost workers.** Those rows are 17 GB on one link, so a lost slot waits 10 s per GB of snapshot for its own worker, and then goes to a spare if there is one. It merges them as they arrive once they exceed
+  an eighth of its memory: holding them had ended in the kernel's OOM killer. A worker that ran two slots keeps and offers both snapshots.
 - **Memory.** Recorded rows are neither combined nor compacted, so the plan records the newest partitions that fit into half of the memory,
   and the others take the ordinary path. Later jobs add them. The next snapshot is dropped under memory pressure. A user's rows are
   processed in slices: whole, a guest id's took 200 bytes each and failed a job that fits without the cache. If recorded rows still exceed
-  a worker's memory, the job ingests again without the cache, and so does every later night with that skew.
+  a worker's memory, the job ingests again without the cache. If that succeeds, the model's jobs do without it for a week, or until `--force-ingest`.
 - **Storage.** A snapshot is an entry of the [segment store](stored-segments.md), under its job's dataset. It is written after ingest and
   before the segments, evicted after them, and replaces the previous one when its job has succeeded. It is then read into the page cache, which
   direct writes bypass, so the next job does not wait for the disk if the memory has stayed free.
-- **Speeds.** Ranges follow the [workers' speeds](unequal-segments.md), and so does their order. Planned speeds now change only when a worker's
-  share is off by 15%. Moving 4 GB at 150 MB/s takes that part of a night of 180 s; the threshold is calculated, not tuned.
+- **Speeds.** Ranges follow the [workers' speeds](unequal-segments.md), and so does their order, so a new plan moves nearly every snapshot and shard: about 35 s, calculated. Among 128 shared hosts, some share is off
+  by 15% every night. So a job that reused partitions replans only once the earlier jobs' speeds would have saved 0.3 of a night's training in the later ones. Noise gives no such saving. The threshold is not tuned.
 
 ## Options that were not built
 
@@ -36,8 +41,8 @@ weighs the rows, and encodes the next snapshot, in one pass over each user. Ids 
 |---|---|
 | A file per day against a lasting dictionary | Only 1/28 is written per night. But a pair's item is stored on each of its days, the merge has 28 inputs per user, and compacting the dictionary rewrites them all |
 | A cache at the readers | It survives any change of ranges, but shuffles and interns all rows every night |
-| Sorted items with gaps | 50 items of 40M still need 20 bits each, and a new dictionary would need another sort |
-| A second copy of each snapshot | It would spare the read after a lost disk, for 4 GB more on the link and the disk every night |
+| An item's rank as its index, and gaps between a user's items | It saves a byte per pair. But every night would translate all pairs, and popular items would no longer share cache lines |
+| A second copy of each snapshot | It would spare the read after a lost disk, for 4 GB more on the link every night, and on a disk of 24 GB that three versions nearly fill |
 | Weighing the log's end by training rows only | It needs the held-out rows of each day. They now count, as they did with a refit |
 
 ## Measurements
@@ -73,9 +78,19 @@ sort and a lookup of each sum's era, was the rest.
 Ingest of 20M rows of CSV with text ids by `dsgd train` had become slower than in 0.5.0. With a stalled copy of each id removed, and no search for
 digits in long ids, it takes 1.37 to 1.70 s against 1.69 to 2.00 s (three alternating runs).
 
+### Sorted items and grouped rows
+
+| CPU seconds of round 2 in a night | Before | After |
+|---|---|---|
+| `ingest_benchmark`, 53M pairs on 4 workers, one run each | About 12 | 5.6 to 6.9 |
+| A worker with the largest job's users and pairs on separate machines, with 6M and then 30M items in all | 62 | 33 |
+
+The checksums were unchanged. Prefetching the bitmap of used items then took `AddRecord` from 2.2 to 1.1 times `SumPlainPairs`, and a queue of prefetched counters took `SumField` from 2.2 to 1.1 times it.
+Reading a snapshot's files on all threads took the load from most of a night's `Read` of 10 s to 1 or 2 s. One host of 16 still needed 4 s for its new pages, and the plan waits for every offer.
+
 ## What remains
 
-- A lost snapshot costs a read and a parse of every partition, although only its users' rows are sent.
-- A worker that ran two slots offers only one of their snapshots, so the night after a crash in ingest may read everything again.
-- A job reads and rewrites the whole snapshot. At 150 MB/s the read alone would take 27 s, unless the page cache has it. Separate disks were not measured.
-- Cold traffic follows the rows, so it is higher than before for logs with many repeats.
+- A lost disk costs a read and a parse of every partition, and 17 GB on one link, although only its users' rows are sent. Merging those rows on all workers first would still send 10 GB, calculated, since each part needs its items' ids.
+- A job reads and rewrites the whole snapshot, and reads no input until that is loaded. At 150 MB/s the read alone would take 27 s, unless the page cache has it.
+  An offer needs only the header, but a load that fails afterwards would then have to end the attempt.
+- A night whose ranges move sends 4.5 GB per worker over at most two connections.

@@ -115,7 +115,7 @@ Grid DivideStripes(uint32_t grid_size, std::span<const uint32_t> speeds, uint32_
 Grid ScaleDivision(uint32_t grid_size, std::span<const uint32_t> speeds, uint32_t replica_count) {
   const Grid reference =
       DivideStripes(kReferenceStripeCount * speeds.size(), speeds, replica_count);
-  const Grid equal{grid_size, reference.segment_count};
+  Grid equal{grid_size, reference.segment_count};
   if (!reference.first_stripes) return equal;
   std::vector<uint32_t> first_stripes = *reference.first_stripes;
   for (uint32_t& stripe : first_stripes) stripe = uint64_t{stripe} * grid_size / reference.size;

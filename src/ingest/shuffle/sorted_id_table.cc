@@ -93,7 +93,7 @@ SortedIdTable::SortedIdTable(std::vector<Buffer> chunks, uint32_t index_limit, u
       if (position >= reader.id_count) continue;
       records[position % kDelay] = reader.records.GetRemainingBytes().data();
       const HashedId id = reader.ReadId(index_limit, hash_key);
-      __builtin_prefetch(&records_[id.payload], 1);
+      __builtin_prefetch(static_cast<const void*>(&records_[id.payload]), 1);
       order[position] = id.payload;
       hash_prefixes_[offsets[number] + position] = id.hash >> 32;
       text_bytes += id.text_size;

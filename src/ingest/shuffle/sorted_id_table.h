@@ -50,7 +50,9 @@ class SortedIdTable {
             {}};
   }
   // The two dependent loads of GetId.
-  void PrefetchEntry(uint32_t index) const { __builtin_prefetch(&records_[index]); }
+  void PrefetchEntry(uint32_t index) const {
+    __builtin_prefetch(static_cast<const void*>(&records_[index]));
+  }
   void PrefetchRecord(uint32_t index) const { __builtin_prefetch(records_[index]); }
 
   std::optional<uint32_t> Find(const HashedId& id) const;

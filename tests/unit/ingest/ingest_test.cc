@@ -523,7 +523,8 @@ TEST(IngestTest, PrefetchedShardsGiveTheSameComparedUsers) {
     std::iota(ids.begin(), ids.end(), 0);
     const ShardHeader header{.rank = 4, .row_bytes = static_cast<uint32_t>(RowLayout(4).row_bytes)};
     std::vector<float> features(4 * user_count);
-    for (size_t index = 0; index < features.size(); ++index) features[index] = index % 97 * 0.01F;
+    for (size_t index = 0; index < features.size(); ++index)
+      features[index] = static_cast<float>(index % 97) * 0.01F;
     const Shard shard = {
         header, {IdColumn(ids), EncodeFactors(header, features, std::vector<float>(user_count))}};
     IngestSpec spec = CreateSpec(GenerateRatings({20'000, 2000, 200}, 1),

@@ -224,7 +224,7 @@ TEST_F(PartitionCacheTest, AReplacementMergesMoreRowsThanItMayRetain) {
     uint64_t sent_bytes = 0;
     ingest.on_send = [&](Packet& packet) { sent_bytes += shuffle::CountBytes(packet.attachments); };
     ASSERT_TRUE(ingest.Replace(4));
-    ingest.simulator.RunUntil([&] { return sent_bytes > step * 300'000U; },
+    ingest.simulator.RunUntil([&] { return sent_bytes > step * uint64_t{300'000}; },
                               std::chrono::minutes(1));
     if (ingest.Replace(7)) {
       FinishNight(spec, ingest);

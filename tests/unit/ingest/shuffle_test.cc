@@ -328,7 +328,8 @@ TEST(RecordTest, PacksUuidsPrefixedIdsAndSeconds) {
       "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
   std::mt19937_64 random(1);
   std::vector<TextRow> rows = {{"a user of another length", "an item of another length", 0}};
-  for (RowTime second = 1'800'000'000; rows.size() < 100'000; second += random() % 2) {
+  for (RowTime second = 1'800'000'000; rows.size() < 100'000;
+       second += static_cast<RowTime>(random() % 2)) {
     rows.emplace_back(
         DrawText("********-****-4***-****-************", kDigits.substr(0, 16), random),
         DrawText("track:" + std::string(22, '*'), kDigits, random), second * 1'000'000);
