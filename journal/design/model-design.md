@@ -59,8 +59,8 @@ side with 262,144 rows or more, the Gramian samples the rows with fewer than 1,0
 | Option | Ratings | Plays |
 |---|---|---|
 | `--epochs` after a [core start](#core-start) | 3 | 2 |
-| `--epochs` from random rows | 13 / (N / 1M)^(1/4), from 5 to 20: 13 at 1M ratings, 5 from 23M | That plus 1.6, rounded down to an even number: 14 at 1M plays, 6 from 17M. 8 from 4B, where 6 do not converge |
-| `--epochs` with `--warm-start` | a third of the above | 3; 5 where a cold start has 10 or more |
+| `--epochs` from random rows | 13 / (N / 1M)^(1/4), from 5 to 20: 13 at 1M ratings, 5 from 23M | That plus 1.6, rounded down to an even number: 14 at 1M plays, 6 from 17M. 8 from 4B, where 6 do not converge. But [5](short-schedule.md) from 17M with 100,000 items |
+| `--epochs` with `--warm-start` | a third of the above | As above; 3 with `--initialization previous` |
 | `--learning-rate` | 2 | 1, the maximum |
 | `--regularization` | 1 | About 0.7; up to 1.5 with few plays per user or few items |
 
@@ -157,7 +157,7 @@ A model that is worse than predicting the mean, or than ranking by popularity, i
 A warm start needs the same rank and objective. Its model is rotated to be as close as possible to the initial one, so their
 embeddings can be compared. A version and its exported directory give the same result.
 
-**Plays** keep only the initial items, add random features of their directions, and solve the users, the items and the users
+**Plays** with `--initialization previous` keep only the initial items, and solve the users, the items and the users
 ([journal](warm-nights.md)). With few items or sparse users they train as in a cold start.
 
 **Ratings** continue from the initial rows, matched by id, with steps as small as late in a full run. New ids start from

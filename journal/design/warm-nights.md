@@ -7,8 +7,8 @@ is a random projection of all of them, and the limit keeps only the strongest.
 **The bar.** Over 14 nights on logs that were not used for tuning: a mean next-day NDCG@10 of 0.99 of a cold start's, 0.95 for each market, for light users and for new items,
 a new market learned in three nights, and comparable embeddings. All figures below are ratios to cold starts on the same windows.
 
-**Decision.** The schedule misses that bar for new items on two logs (.93, .83), for a market at 487M pairs (.92, within two standard errors), and there for the cosine too (.69).
-So it needs `--initialization perturbed`. It was the default for a few commits.
+**Decision.** No schedule of three epochs meets that bar, so the default is [a cold start of five](short-schedule.md). The best is `--initialization previous`, which [keeps the items' directions](#keeping-the-directions).
+It replaced `perturbed`, whose random features the sections before it describe. That one missed the bar for new items on two logs (.93, .83), for a market at 487M pairs (.92), and for the cosine: .69 there, where a rotated cold start has .98.
 
 **Logs.** Tuning: 30Music, Yelp, the first half of MovieLens 10M, `spectrum` and `clusters` pairs, event logs of seed 1, and "drift", a generated log of 50,000 users with 800 changing styles.
 Drift and `spectrum` got four small markets, two of which open on night 5. Real logs are cut into 40 equal days, by time if they have one; a day of MovieLens is then several weeks.
@@ -78,6 +78,23 @@ The earlier check needs user rows. The **affinity** needs only items: the mean c
 which was 0.10 to 0.27 on these logs. The next night measured 98 to 102% of it. Below 75%, beyond three standard errors, the job starts cold. A model without the figure gets one cold night.
 A job with `--epochs 3` only warns: restarting it gave three cold epochs, whose model the next night refused again.
 
-## Shorter cold starts
+## Keeping the directions
 
-At 487M pairs, five epochs from random items have .995 and .984 of eight from random users (two seeds), and six have .99. The default stays, because an earlier prototype of five epochs had .91 on `spectrum` and .92 on Yelp.
+Random features change every night, and so do the vectors. These options are stable instead: their median cosine between nights is .99 or more. The figures are from the float32 copy, against 6 to 12 cold epochs, on the logs used for tuning.
+The event logs have 25M to 31M pairs, and the short cold start has 1.09 to 1.10 there.
+
+| Start of the night | Event log | Its worst market | Drift | 30Music | MovieLens |
+|---|---|---|---|---|---|
+| Yesterday's directions times 0.1, plus each item's fixed random row, cancelled in the item epoch | .99 | .82 | 1.00 | .90 | .91 |
+| The same with 1.0 | .88 | .80 | .92 | 1.01 | 1.00 |
+| Yesterday's items, with 0.7 times both item penalties | .99 | .84 | .95 | .97 | .97 |
+| That, and an item takes only a tenth of its new direction each night | 1.06 | .83, new | .99 | .97 | .95 |
+| **It takes none, unless the cosine is below .95; new items start long, and lose their random row** | 1.085 | 1.01, new | 1.03 | .96 | .94 |
+
+The fixed random row fails because real logs need a large weight of yesterday and generated ones a small one, and the spectrum does not tell them apart (its quartile ratio is .75 on 30Music and .53 on the event log).
+Removing a new item's random row raises drift's new items from .74 to .96. Keeping the norms as well lowers them to .84.
+
+A market that opens has 1.0 of six cold epochs on its third night, but .77 of five. 30Music's new items have .72 to .90. A night of these real logs is a week or more; with a window of 200 such steps, 30Music has .98 and MovieLens .94, against .99 and .96 for five cold epochs.
+Drift falls from 1.03 to 1.00 in ten nights, since new items are solved from old ones, so every fourteenth night is cold.
+
+A first version omitted the product for the rotation when the job had validation. No direction was then kept, and small markets lost half. Only the cosine over a whole chain showed that in the unit tests.

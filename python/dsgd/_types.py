@@ -62,7 +62,7 @@ class TrainingOptions(SplitOptions, total=False):
     regularization: float
     outliers: Literal["clip", "keep"]
     item_precision: Literal["full", "compact"]
-    initialization: Literal["core", "random", "perturbed"]
+    initialization: Literal["core", "random", "previous"]
     validation_fraction: float
     early_stopping: int
     refit: bool

@@ -85,6 +85,7 @@ void to_json(Json& json, const ModelMetadata& metadata) {
   if (metadata.options.objective == Objective::kPlays)
     json["trend_exponent"] = metadata.metrics.trend_exponent.value_or(0);
   if (!metadata.mean_item.empty()) json["mean_item"] = metadata.mean_item;
+  if (metadata.warm_night_count > 0) json["warm_night_count"] = metadata.warm_night_count;
   WriteOptional(json, "item_affinity", metadata.item_affinity);
   WriteOptional(json, "warm_start_share", metadata.warm_start_share);
   WriteOptional(json, "options_before_refit", metadata.options_before_refit);
@@ -97,6 +98,7 @@ void from_json(const Json& json, ModelMetadata& metadata) {
     json.at("global_bias").get_to(metadata.global_bias);
     json.at("value_scale").get_to(metadata.value_scale);
     json.at("is_warm_start").get_to(metadata.is_warm_start);
+    metadata.warm_night_count = json.value("warm_night_count", uint32_t{0});
     ReadOptional(json, "item_affinity", metadata.item_affinity);
     ReadOptional(json, "warm_start_share", metadata.warm_start_share);
     json.at("options").get_to(metadata.options);

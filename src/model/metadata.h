@@ -62,7 +62,8 @@ struct ModelMetadata {
   std::map<std::string, double> fold_in;     // The objective's weights for a new user's row.
   std::map<std::string, std::string> input;  // See DescribeTimeOptions.
   std::vector<double> mean_item;             // The prior of that row. Empty if the model has none.
-  std::optional<double> item_affinity;       // For plays (model/schedule/item_affinity.h).
+  uint32_t warm_night_count = 0;        // Since the last cold start (model/rows/previous_items.h).
+  std::optional<double> item_affinity;  // For plays (model/schedule/item_affinity.h).
 };
 
 // Keys are the field names, and an empty optional has none. from_json reads what any release has

@@ -11,7 +11,7 @@ namespace dsgd {
 
 static EnumNames GetNames(Objective) { return {"ratings", "plays"}; }
 static EnumNames GetNames(ItemPrecision) { return {"full", "compact"}; }
-static EnumNames GetNames(Initialization) { return {"core", "random", "perturbed"}; }
+static EnumNames GetNames(Initialization) { return {"core", "random", "previous"}; }
 static EnumNames GetNames(OutlierPolicy) { return {"clip", "keep"}; }
 static EnumNames GetNames(Partitioning) { return {"balanced", "equal_width"}; }
 static EnumNames GetNames(Rotation) { return {"sparse", "whole_column"}; }

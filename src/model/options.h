@@ -29,13 +29,14 @@ enum class Initialization : uint8_t {
   // with a single market (journal/bugs/model/core-start-markets.md).
   kCore,
   kRandom,
-  // A warm start of plays begins with the initial items, and trains 3 epochs instead of 6 or 8; any
-  // other job starts from random rows. It is not the default, since large models' vectors then keep
-  // a
-  // cosine of only 0.7 between nights, and small markets and new items lost up to 8%. It suits
-  // nights
-  // whose time matters more (journal/design/warm-nights.md).
-  kPerturbed,
+  // A warm start of plays begins with the initial items, and trains 3 epochs, of which one solves
+  // the
+  // items; any other job starts from random rows. It is not the default, since real logs lost 2 to
+  // 5%
+  // against a cold start, and their new items and new markets more. It suits large nights whose
+  // time
+  // matters more (journal/design/warm-nights.md).
+  kPrevious,
 };
 
 // What happens to ratings that are far from all others (ingest/shuffle/outliers.h).

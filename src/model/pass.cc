@@ -15,7 +15,7 @@
 #include "model/refit.h"
 #include "model/report_statistics.h"
 #include "model/rows/initial_rows.h"
-#include "model/rows/perturbed_items.h"
+#include "model/rows/previous_items.h"
 #include "model/rows/row_math.h"
 #include "model/rows/row_rounding.h"
 #include "model/rows/row_transform.h"
@@ -84,9 +84,10 @@ class ScheduledPass final : public Pass {
     if (!IsRanking()) JoinUserRows(layout_, rows, /*keeps_factors=*/!DiscardsUsers());
     CommitUserCopies(layout_, stripe, rows);
     if (schedule_.kind() == schema::PASS_KIND_RESTORE_BEST) return RestoreBestRows(rows);
-    if (schedule_.kind() == schema::PASS_KIND_PERTURB) {
-      return PerturbItems(options_, IsRefit() ? CreateRefitStripe(stripe) : stripe, summary_,
-                          schedule_, rows.items);
+    if (IsRestoringDirections()) {
+      TransformRows(layout_, kSolverRangeSide, schedule_.item_transform(), rows.items);
+      return RestoreItemDirections(options_, IsRefit() ? CreateRefitStripe(stripe) : stripe,
+                                   summary_, rows.items);
     }
     if (schedule_.warm_start().starts_from_items() && (is_first_ || IsPreparingRefit())) {
       return StartFromItems(options_, IsRefit() ? CreateRefitStripe(stripe) : stripe, summary_,
@@ -188,7 +189,8 @@ class ScheduledPass final : public Pass {
       *result.mutable_item_biases() =
           SumBiases(layout_, rows.items, stripe.item_rating_counts, parameters.item_bias_penalty);
     }
-    const bool precedes_ranking = IsTraining() && summary_.sampled_user_count > 0;
+    const bool precedes_ranking =
+        IsTraining() && MayEndTraining() && summary_.sampled_user_count > 0;
     if (NeedsItemProduct() && !precedes_ranking) AddItemProduct(stripe, rows, result);
     const bool starts_from_items = is_first_ && schedule_.warm_start().starts_from_items();
     if (starts_from_items || (GetSolver() && IsTraining() && MayEndTraining())) {
@@ -258,13 +260,17 @@ class ScheduledPass final : public Pass {
   const std::optional<SolverParameters>& GetSolver() const { return epoch_.GetPlan().solver; }
   bool IsRefit() const { return dsgd::IsRefit(schedule_); }
   bool IsPreparingRefit() const { return schedule_.kind() == schema::PASS_KIND_PREPARE_REFIT; }
+  bool IsRestoringDirections() const {
+    return schedule_.kind() == schema::PASS_KIND_RESTORE_DIRECTIONS;
+  }
   bool IsRanked() const { return IsValidatedByRanking(options_.objective); }
 
   bool HasSampledHoldout() const { return summary_.holdout_user_fraction > 0; }
   bool SolvesUserCopies() const { return HasSampledHoldout() && IsTraining() && MayEndTraining(); }
   bool IsRanking() const { return IsRanked() && schedule_.kind() == schema::PASS_KIND_EVALUATE; }
   bool DiscardsUsers() const {
-    return user_epoch_ && GetSolver()->learning_rate == 1 && schedule_.best_epoch() == 0;
+    return IsRestoringDirections() ||
+           (user_epoch_ && GetSolver()->learning_rate == 1 && schedule_.best_epoch() == 0);
   }
 
   // Returns for how many groups this pass sums errors. The users without a group count as one.
@@ -275,8 +281,7 @@ class ScheduledPass final : public Pass {
 
   // Whether an epoch may follow whose basis depends on the rows at the end of this pass.
   bool NeedsGramians() const {
-    return schedule_.kind() == schema::PASS_KIND_INITIALIZE ||
-           schedule_.kind() == schema::PASS_KIND_PERTURB ||
+    return schedule_.kind() == schema::PASS_KIND_INITIALIZE || IsRestoringDirections() ||
            (schedule_.kind() == schema::PASS_KIND_FIT_USERS && GetSolver()) ||
            (IsPreparingRefit() &&
             (StartsFromTrainedRows(schedule_) ||
@@ -295,7 +300,7 @@ class ScheduledPass final : public Pass {
   // Whether the rows may be aligned with a warm start's initial model next.
   bool NeedsItemProduct() const {
     return schedule_.has_warm_start() && schedule_.kind() != schema::PASS_KIND_ALIGN &&
-           MayEndTraining();
+           (MayEndTraining() || (item_epoch_ && schedule_.warm_start().starts_from_items()));
   }
 
   void AddItemProduct(const StripeData& stripe, const StripeRows& rows,

@@ -1,4 +1,4 @@
-"""Nights with `--initialization perturbed` train fewer epochs, at a cold start's quality."""
+"""Nights with `--initialization previous` train fewer epochs, at a cold start's quality."""
 
 import json
 
@@ -11,7 +11,7 @@ LOG = "synthetic:users=20000,days=13,first_day=2027-01-01"
 def list_night_options(night):
     return [
         *(LOG, "--objective=plays", "--rank=16", "--time-column=day"),
-        "--initialization=perturbed",
+        "--initialization=previous",
         *(f"--since=2027-01-{1 + night:02}", f"--validation-after=2027-01-{11 + night}"),
         f"--until=2027-01-{12 + night}",
     ]
@@ -29,7 +29,7 @@ def test_a_version_and_its_export_give_the_same_short_night(shared_cluster, tmp_
     submit_night(1)
     shared_cluster.run("model", "export", name, "--output", tmp_path / "export")
     warm = submit_night(2)
-    assert warm["epochs_committed"] == 5 * (1 + len(refit)) < cold["epochs_committed"]
+    assert warm["epochs_committed"] == 3 * (1 + len(refit)) < cold["epochs_committed"]
 
     local = ["train", *list_night_options(2), *refit, "--output"]
     from_export = run_dsgd_json(*local, tmp_path / "warm", "--warm-start", tmp_path / "export")

@@ -48,7 +48,7 @@ void AddJob(Simulator& simulator, uint64_t seed, Scenario& scenario,
     options = scenario.jobs[index - 1].request.options;
     if (simulator.DrawBool(0.6)) request.warm_start = {.model = request.model};
     if (request.warm_start && !options.initialization)
-      options.initialization = Initialization::kPerturbed;
+      options.initialization = Initialization::kPrevious;
     if (simulator.DrawBool(0.2)) request.keep_versions = 1;
   } else {
     request.model = fmt::format("model-{}", index);

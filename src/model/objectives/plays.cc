@@ -8,7 +8,6 @@
 
 #include "model/objectives/play_values.h"
 #include "model/refit.h"
-#include "model/rows/perturbed_items.h"
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/warm_start.h"
 
@@ -126,8 +125,9 @@ double GetLearningRateShare(double epoch_count) {
   return 1 / (1 + std::max(epoch_count + 1 - kFullRateEpochs, 0.0));
 }
 
-// Returns the share of alpha in the last item epoch of a short schedule. Larger inputs have more
-// tastes per dimension, whose scores for each other's users would otherwise shrink small markets.
+// Returns the share of alpha in the last item epoch of a short schedule or a warm night. Larger
+// inputs have more tastes per dimension, whose scores for each other's users would otherwise shrink
+// small markets.
 double GetLastItemAlphaShare(const DatasetSummary& summary) {
   constexpr double kMaxShare = 0.7;
   constexpr double kMinShare = 0.5;
@@ -226,21 +226,6 @@ bool HasShortSchedule(const TrainingOptions& options, const DatasetSummary& summ
          !StartsFromTrainedRows(schedule) && SuitsItemStart(options, summary);
 }
 
-void ScalePerturbedItems(const TrainingOptions& options, const DatasetSummary& all_rows,
-                         proto::model::Schedule& schedule) {
-  // A user's mean penalty from all pairs, over that from the regularization.
-  constexpr double kPenaltyRatio = 2.5;
-  const DatasetSummary summary = ExcludeRefitRows(all_rows);
-  const double mean_penalty =
-      GetUnobservedWeight(summary) / summary.mean_sqrt_user_ratings *
-      std::accumulate(schedule.spectrum().begin(), schedule.spectrum().end(), 0.0) / options.rank;
-  const double squared_scale = kPenaltyRatio * GetDefaultRegularization(summary) / mean_penalty;
-  for (double& value : *schedule.mutable_spectrum()) value *= squared_scale;
-  for (float& value : *schedule.mutable_user_transform())
-    value *= static_cast<float>(std::sqrt(squared_scale));
-  *schedule.mutable_item_transform() = schedule.user_transform();
-}
-
 void PlaysObjective::ToStoredValues(std::span<float> values) const { ConvertPlayCounts(values); }
 
 // An item that was never played, or is disliked, is not relevant.
@@ -281,7 +266,7 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   const double progress =
       epoch_count + kRampEpochs * (schedule.has_core_start() ? 1 : schedule.warm_start().share());
   const bool starts_from_items = schedule.warm_start().starts_from_items();
-  if ((schedule.warm_start().share() > 0 && !starts_from_items) || epoch_count >= 2) {
+  if (!starts_from_items && (schedule.warm_start().share() > 0 || epoch_count >= 2)) {
     // Otherwise the first solution of each side replaces its random rows.
     solver.learning_rate = static_cast<float>(std::min(*options.learning_rate, 1.0) *
                                               GetLearningRateShare(epoch_count));
@@ -291,20 +276,15 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
   solver.value_offset = has_plays ? 0 : -1;
   solver.value_multiplier = has_plays ? static_cast<float>(1 / summary.value_mean) : 1;
   const bool is_short = HasShortSchedule(options, summary, schedule);
-  // The second solution of the items still has weak dimensions and unconverged norms, which lower
-  // penalties make up for.
-  constexpr double kLastItemPenaltyShare = 0.7;
-  const double penalty_share = is_short && epoch_count == 3 ? kLastItemPenaltyShare : 1;
-  solver.regularization = static_cast<float>(
-      *options.regularization * (is_short ? penalty_share : GetRegularizationShare(progress)));
-  if (starts_from_items) {
-    // The features of perturbed items are weak at first, like dimensions during the ramp.
-    constexpr float kItemRegularizationShare = 0.8F;
-    // Further epochs at the full rate would undo the perturbation.
-    constexpr float kLaterLearningRateShare = 0.6F;
-    if (solver.side == Side::kItems) solver.regularization *= kItemRegularizationShare;
-    if (epoch_count >= kEpochsFromItems) solver.learning_rate *= kLaterLearningRateShare;
-  }
+  // The last item epoch of few has weak dimensions and small markets that the full penalties would
+  // shrink.
+  const bool has_lower_penalties = (is_short || starts_from_items) && solver.side == Side::kItems &&
+                                   epoch_count + 2 == CountScheduleEpochs(schedule);
+  double regularization_share = is_short ? 1 : GetRegularizationShare(progress);
+  constexpr double kShortScheduleShare = 0.7;
+  constexpr double kWarmNightShare = 0.5;
+  if (has_lower_penalties) regularization_share = is_short ? kShortScheduleShare : kWarmNightShare;
+  solver.regularization = static_cast<float>(*options.regularization * regularization_share);
   solver.item_count_weight = static_cast<float>(GetItemCountWeight(summary));
   solver.discounts_active_users = HasSparseUsers(summary);
   if (epoch_count >= 2) {
@@ -314,9 +294,7 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
         static_cast<float>(mean_divisor / (1 + deviation * deviation));
   }
   const double alpha =
-      (is_short && epoch_count == 3 ? GetLastItemAlphaShare(summary) : 1) *
-      GetUnobservedWeight(summary) /
-      (starts_from_items && solver.side == Side::kItems ? GetTasteCompetition(summary) : 1);
+      GetUnobservedWeight(summary) * (has_lower_penalties ? GetLastItemAlphaShare(summary) : 1);
   solver.penalties = ScalePenalties(
       schedule.spectrum(),
       solver.side == Side::kUsers ? alpha / summary.mean_sqrt_user_ratings : alpha, options.rank);
@@ -330,7 +308,6 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
     PlanPrior(schedule, solver);
   } else if (HasSparseUsers(summary) && !schedule.previous_spectrum().empty() &&
              !((starts_from_items || is_short) && epoch_count < 2)) {
-    // The self term of a perturbed item is mostly its features, which are meant to stay.
     PlanSelfWeights(summary, schedule, *options.regularization / GetDefaultRegularization(summary),
                     solver);
   }

@@ -40,7 +40,7 @@ class PlaysObjective final : public ObjectiveDefinition {
 // Returns SolverParameters::item_count_weight.
 double GetItemCountWeight(const DatasetSummary& summary);
 
-// Returns whether one item epoch recovers from random or perturbed items. With few items per
+// Returns whether one item epoch recovers from random items. With few items per
 // dimension or few plays per user, an item mostly finds its own initial row again.
 bool SuitsItemStart(const TrainingOptions& options, const DatasetSummary& summary);
 
@@ -49,10 +49,5 @@ bool SuitsItemStart(const TrainingOptions& options, const DatasetSummary& summar
 inline constexpr uint32_t kShortScheduleEpochs = 5;
 bool HasShortSchedule(const TrainingOptions& options, const DatasetSummary& summary,
                       const proto::model::Schedule& schedule);
-
-// Scales the transforms and the spectrum of `schedule`, which follow from the Gramian of perturbed
-// items, so that the next epoch gives the items their usual size.
-void ScalePerturbedItems(const TrainingOptions& options, const DatasetSummary& summary,
-                         proto::model::Schedule& schedule);
 
 }  // namespace dsgd

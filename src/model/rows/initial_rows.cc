@@ -163,14 +163,11 @@ StripeRows CreateInitialRows(const TrainingOptions& options, const StripeData& s
           InitialTable(options, stripe, summary, Side::kItems).CreateRows(initial)};
 }
 
-void StartFromItems(const TrainingOptions& options, const StripeData& stripe,
-                    const DatasetSummary& summary, StripeRows& rows) {
-  rows = {};  // A refit frees the validated rows before it allocates the new ones.
-  rows.users =
-      InitialTable(options, stripe, summary, Side::kUsers).CreateRows({}, /*draws_rows=*/false);
-  rows.items =
-      InitialTable(options, stripe, summary, Side::kItems)
-          .CreateRows(DecodeInitialShard(options, stripe.alignment_shard), /*draws_rows=*/false);
+Buffer CreateAlignmentRows(const TrainingOptions& options, const StripeData& stripe,
+                           const DatasetSummary& summary, Side side) {
+  const Shard initial =
+      side == Side::kItems ? DecodeInitialShard(options, stripe.alignment_shard) : Shard();
+  return InitialTable(options, stripe, summary, side).CreateRows(initial, /*draws_rows=*/false);
 }
 
 void BlendWithRandomRows(const TrainingOptions& options, const StripeData& stripe,

@@ -16,10 +16,10 @@ void DrawFactors(uint64_t key, uint32_t rank, float norm, float* factors);
 StripeRows CreateInitialRows(const TrainingOptions& options, const StripeData& stripe,
                              const DatasetSummary& summary);
 
-// Sets `rows` to the items of stripe.alignment_shard. All users, and the items without a row there
-// or without a training pair, get zeros.
-void StartFromItems(const TrainingOptions& options, const StripeData& stripe,
-                    const DatasetSummary& summary, StripeRows& rows);
+// Returns the rows of `side` with the factors of the items in stripe.alignment_shard. All users,
+// and the items without a row there or without a training pair, get zeros.
+Buffer CreateAlignmentRows(const TrainingOptions& options, const StripeData& stripe,
+                           const DatasetSummary& summary, Side side);
 
 // Interpolates `rows`, with their step state, between their random rows at a `retained_share` of 0
 // and themselves at 1.

@@ -21,10 +21,7 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
   const bool has_core_start = summary.head_item_count > 0 && warm_share == 0 &&
                               options.initialization != Initialization::kRandom;
   options.initialization = has_core_start ? Initialization::kCore : Initialization::kRandom;
-  // A cold start of small data averages several solutions, which three epochs do not match.
-  constexpr uint32_t kMinAveragingEpochs = 10;
-  if (starts_from_items && !options.epochs)
-    options.epochs = kEpochsFromItems + (defaults.epochs >= kMinAveragingEpochs ? 2 : 0);
+  if (starts_from_items) options.epochs = kEpochsFromItems;
   options.epochs = options.epochs.value_or(
       has_core_start
           ? defaults.epochs_after_core

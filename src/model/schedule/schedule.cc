@@ -12,7 +12,6 @@
 #include "model/comparison.h"
 #include "model/linalg/alignment.h"
 #include "model/linalg/basis.h"
-#include "model/objectives/plays.h"
 #include "model/refit.h"
 #include "model/report_statistics.h"
 #include "model/schedule/early_stopping.h"
@@ -246,8 +245,7 @@ bool HasNextEpoch(const TrainingOptions& options, const schema::Schedule& schedu
 }
 
 // A ranking costs a tenth of an epoch, so the large jobs with a sampled holdout skip those of item
-// epochs and of the first epoch. Perturbed items, and the users solved from them, say nothing about
-// the model.
+// epochs and of the first epoch. A warm night has a model only after its last epoch.
 bool SkipsRanking(const DatasetSummary& summary, const schema::Schedule& schedule) {
   const auto epoch = static_cast<uint32_t>(schedule.history_size());
   if (schedule.warm_start().starts_from_items() && epoch < kEpochsFromItems) return true;
@@ -307,12 +305,15 @@ schema::PassKind PlanNextPass(const TrainingOptions& options, const DatasetSumma
   if (statistics.has_initial_errors() && DecideWarmShare(statistics, schedule)) {
     return StartSchedule(options, summary, schedule);
   }
-  if (finished == schema::PASS_KIND_PERTURB) {
-    ScalePerturbedItems(options, summary, schedule);
-  } else if (schedule.warm_start().starts_from_items() && schedule.history().empty()) {
-    return IsRefit(schedule) || AcceptInitialItems(options, statistics, schedule)
-               ? schema::PASS_KIND_PERTURB
-               : StartSchedule(options, summary, schedule);
+  if (schedule.warm_start().starts_from_items()) {
+    if (schedule.history().empty() && !IsRefit(schedule) &&
+        !AcceptInitialItems(statistics, schedule)) {
+      return StartSchedule(options, summary, schedule);
+    }
+    if (finished == schema::PASS_KIND_TRAIN && schedule.history_size() + 1 == kEpochsFromItems) {
+      PlanAlignment(layout, statistics, schedule);
+      return schema::PASS_KIND_RESTORE_DIRECTIONS;
+    }
   }
   if (!statistics.affinity_sums().empty())
     schedule.set_item_affinity(ComputeItemAffinity(statistics).mean);
@@ -497,6 +498,7 @@ ModelMetadata DescribeModel(const TrainingOptions& options, const DatasetSummary
           .metrics = std::move(metrics),
           .fold_in = DescribeFoldIn(options, trained, GetBestSchedule(schedule)),
           .mean_item = {schedule.mean_item().begin(), schedule.mean_item().end()},
+          .warm_night_count = schedule.warm_start().night_count(),
           .item_affinity = schedule.has_item_affinity() ? std::optional(schedule.item_affinity())
                                                         : std::nullopt};
 }

@@ -85,17 +85,17 @@ std::string DescribeOptionChange(const ModelMetadata& metadata, const TrainingOp
 }  // namespace
 
 bool StartsFromItems(const TrainingOptions& options, const DatasetSummary& summary) {
-  return SolvesSides(options) && options.epochs.value_or(kEpochsFromItems) == kEpochsFromItems &&
-         options.initialization == Initialization::kPerturbed &&
+  return SolvesSides(options) && options.initialization == Initialization::kPrevious &&
          options.early_stopping_epochs == 0 && SuitsItemStart(options, summary);
 }
 
 // Solving epochs converge to the minimum of the loss, which can rank 10% worse than an early
-// iterate, and a chain of unperturbed warm starts is one long run. So both sides are continued only
+// iterate, and a chain of such warm starts is one long run. So both sides are continued only
 // if the job has too few epochs for a cold start.
 bool MayContinueTraining(const TrainingOptions& options) {
   constexpr uint32_t kMinColdEpochs = 5;
-  return !SolvesSides(options) || options.epochs.value_or(kMinColdEpochs) < kMinColdEpochs;
+  return !SolvesSides(options) || (options.epochs.value_or(kMinColdEpochs) < kMinColdEpochs &&
+                                   options.initialization != Initialization::kPrevious);
 }
 
 bool StartsFromTrainedRows(const schema::Schedule& schedule) {
@@ -141,20 +141,24 @@ void ReadWarmStart(const TrainingOptions& options, const DatasetSummary& summary
       cold.epochs >= GetDefinition(options.objective).GetDefaultOptions(summary).epochs_after_core;
   const bool starts_from_items = StartsFromItems(options, summary);
   if (!starts_from_items && (!MayContinueTraining(options) || is_core_start_complete)) return;
+  // Each night's new items are one epoch closer to the minimum of the loss than the last one's.
+  constexpr uint32_t kMaxWarmNightCount = 13;
+  if (starts_from_items && metadata.warm_night_count >= kMaxWarmNightCount) return;
   if (const auto leak = FindValidationLeak(metadata, options, summary); !leak.empty())
     return WarnOfRotationOnly(leak, schedule);
   // For a job with few solving epochs, rows of any options are better than random ones.
-  const bool has_few_epochs = SolvesSides(options) && options.epochs;
+  const bool has_few_epochs = SolvesSides(options) && options.epochs && !starts_from_items;
   if (!has_few_epochs && !HasComparableOptions(metadata, cold)) {
     const std::string change = DescribeOptionChange(metadata, cold);
     return starts_from_items ? WarnOfRotationOnly(change, schedule)
                              : DiscardWarmStart("it " + change, schedule);
   }
-  if (starts_from_items && !has_few_epochs && !metadata.item_affinity)
+  if (starts_from_items && !metadata.item_affinity)
     return WarnOfRotationOnly("has no item_affinity, which releases up to 0.5.0 lack", schedule);
   schema::WarmStart& warm_start = *schedule.mutable_warm_start();
   warm_start.set_share(1);
   warm_start.set_starts_from_items(starts_from_items);
+  if (starts_from_items) warm_start.set_night_count(metadata.warm_night_count + 1);
   warm_start.set_item_affinity(metadata.item_affinity.value_or(0));
 }
 
@@ -201,8 +205,7 @@ bool DecideWarmShare(const schema::Statistics& statistics, schema::Schedule& sch
   return schedule.has_retained_share();
 }
 
-bool AcceptInitialItems(const TrainingOptions& options, const schema::Statistics& statistics,
-                        schema::Schedule& schedule) {
+bool AcceptInitialItems(const schema::Statistics& statistics, schema::Schedule& schedule) {
   constexpr double kMinRatio = 0.75;
   // A model of noise fits this input as badly as its own.
   constexpr double kMinAffinity = 0.02;
@@ -214,14 +217,9 @@ bool AcceptInitialItems(const TrainingOptions& options, const schema::Statistics
     return true;
   const std::string cause = fmt::format("has items that fit this input {:.0f}% as well as its own",
                                         100 * std::max(affinity.mean / expected, 0.0));
-  // Perturbed items are at worst random ones, so a restart gains only by its further epochs.
-  if (options.epochs) {
-    schedule.add_warnings(fmt::format("the warm-start model {}, so {} epochs may be too few", cause,
-                                      *options.epochs));
-    return true;
-  }
   warm_start.set_share(0);
   warm_start.set_starts_from_items(false);
+  warm_start.clear_night_count();
   schedule.set_retained_share(0);
   WarnOfRotationOnly(cause, schedule);
   return false;

@@ -17,11 +17,11 @@ class Schedule;
 class Statistics;
 }  // namespace proto::model
 
-// They solve the users, the items and the users. Small inputs have two more.
+// They solve the users, the items and the users.
 inline constexpr uint32_t kEpochsFromItems = 3;
 
-// Returns whether a warm start keeps only the initial items, and perturbs them
-// (model/rows/perturbed_items.h). Its share is 0 or 1.
+// Returns whether a warm start keeps only the initial items (model/rows/previous_items.h). Its
+// share is 0 or 1, and options.epochs applies only with 0.
 bool StartsFromItems(const TrainingOptions& options, const DatasetSummary& summary);
 
 // Returns whether a warm start with `options` needs the initial user rows.
@@ -50,7 +50,7 @@ bool DecideWarmShare(const proto::model::Statistics& statistics, proto::model::S
 
 // Compares the affinity of the initial items, in the merged `statistics` of the first pass, with
 // their model's own. Returns false if the schedule must start again, with a share of 0.
-bool AcceptInitialItems(const TrainingOptions& options, const proto::model::Statistics& statistics,
+bool AcceptInitialItems(const proto::model::Statistics& statistics,
                         proto::model::Schedule& schedule);
 
 }  // namespace dsgd

@@ -16,7 +16,7 @@ namespace {
 constexpr uint32_t kTasteCount = 60;
 constexpr uint32_t kItemCount = 20 * kTasteCount;
 constexpr TrainingOptions kOptions{
-    .objective = Objective::kPlays, .rank = 16, .initialization = Initialization::kPerturbed};
+    .objective = Objective::kPlays, .rank = 16, .initialization = Initialization::kPrevious};
 
 // There are more tastes than dimensions, and they have unequal sizes. Each user has two.
 TestData GenerateTastes() {
@@ -79,18 +79,21 @@ class WarmStartItemsTest : public testing::Test {
   const TestModel cold_ = TrainModel(kOptions, grid_);
 };
 
-TEST_F(WarmStartItemsTest, AChainWithOneSeedKeepsTheQualityOfAColdStart) {
-  TrainingOptions options = kOptions;
-  for (const std::optional<uint32_t> epochs : {std::optional<uint32_t>(), std::optional(3U)}) {
-    options.epochs = epochs;
-    TestModel model = cold_;
-    for (int night = 0; night < 8; ++night) {
-      model = TrainWarm(model, options);
-      EXPECT_EQ(model.metadata["metrics"]["epochs_committed"], epochs.value_or(5));
-      EXPECT_EQ(model.metadata["warm_start_share"], 1);
-      EXPECT_GT(GetNdcg(model), 0.97 * GetNdcg(cold_)) << night;
-    }
+TEST_F(WarmStartItemsTest, AChainKeepsTheQualityAndTheVectorsOfAColdStart) {
+  TestModel model = cold_;
+  for (int night = 1; night < 14; ++night) {
+    model = TrainWarm(model);
+    EXPECT_EQ(model.metadata["metrics"]["epochs_committed"], 3);
+    EXPECT_EQ(model.metadata["warm_start_share"], 1);
+    EXPECT_EQ(model.metadata["warm_night_count"], night);
+    EXPECT_GT(GetNdcg(model), 0.97 * GetNdcg(cold_)) << night;
   }
+  EXPECT_GT(ComputeItemCosine(cold_, model), 0.95);
+
+  model = TrainWarm(model);
+  ExpectColdScores(model, cold_);
+  EXPECT_EQ(GetWarnings(model), GetWarnings(cold_));
+  EXPECT_EQ(TrainWarm(model).metadata["warm_night_count"], 1);
 }
 
 TEST_F(WarmStartItemsTest, LargeInputsPlanThreeEpochs) {
@@ -143,13 +146,13 @@ TEST_F(WarmStartItemsTest, ItemsThatDoNotFitGiveAColdStart) {
   }
 }
 
-TEST_F(WarmStartItemsTest, ThreeExplicitEpochsRecoverFromUnrelatedItems) {
+TEST_F(WarmStartItemsTest, ExplicitEpochsApplyOnlyToAColdStart) {
   TrainingOptions options = kOptions;
-  options.epochs = 3;
-  TestModel model = TrainWarm(CreateDamagedModel(kItemCount), options);
-  EXPECT_THAT(GetWarnings(model), testing::HasSubstr("3 epochs may be too few"));
-  for (int night = 0; night < 2; ++night) model = TrainWarm(model, options);
-  EXPECT_GT(GetNdcg(model), 0.97 * GetNdcg(cold_));
+  options.epochs = 8;
+  EXPECT_EQ(TrainWarm(cold_, options).metadata["metrics"]["epochs_committed"], 3);
+  const TestModel model = TrainWarm(CreateDamagedModel(kItemCount), options);
+  ExpectColdScores(model, TrainCold(data_, options));
+  EXPECT_FALSE(model.metadata.contains("warm_night_count"));
 }
 
 TEST_F(WarmStartItemsTest, UndetectedDamageDoesNotPersist) {
@@ -174,7 +177,7 @@ TEST_F(WarmStartItemsTest, AModelOfOtherOptionsOrAnOlderReleaseGivesAColdStart) 
   }
 }
 
-TEST_F(WarmStartItemsTest, FewItemsPerDimensionAreNotPerturbed) {
+TEST_F(WarmStartItemsTest, FewItemsPerDimensionGiveAColdStart) {
   TrainingOptions options = kOptions;
   options.rank = 96;
   options.epochs = 6;
@@ -184,7 +187,7 @@ TEST_F(WarmStartItemsTest, FewItemsPerDimensionAreNotPerturbed) {
   EXPECT_EQ(DescribeProgress(options, first).epochs_planned,
             cold_.metadata["metrics"]["epochs_planned"]);
   EXPECT_THAT(DescribeProgress(options, first).warnings, testing::IsEmpty());
-  options.epochs = 3;
+  options.epochs = 6;
   EXPECT_GT(ComputeItemCosine(cold, TrainWarm(cold, options)), 0.97);
 }
 
@@ -206,6 +209,30 @@ TEST_F(WarmStartItemsTest, ANewMarketIsLearnedInThreeNights) {
   const TestRating& pair = today.validation.back();
   EXPECT_GT(model.ComputeScore(pair.user, pair.item),
             0.8 * TrainModel(kOptions, grid).ComputeScore(pair.user, pair.item));
+}
+
+TEST_F(WarmStartItemsTest, FiveEpochsFromRandomItemsMatchSixFromRandomUsers) {
+  TrainingOptions options{.objective = Objective::kPlays, .rank = 16, .epochs = 6};
+  const double expected = GetNdcg(TrainModel(options, grid_));
+  options.epochs = 5;
+  for (const ItemPrecision precision : {ItemPrecision::kFull, ItemPrecision::kCompact}) {
+    options.item_precision = precision;
+    EXPECT_GT(GetNdcg(TrainModel(options, grid_)), 0.98 * expected);
+  }
+}
+
+TEST_F(WarmStartItemsTest, OnlyLargeCatalogsWithActiveUsersDefaultToFiveEpochs) {
+  const auto get_epochs = [](uint64_t pair_count, uint64_t item_count, double mean_sqrt_count) {
+    DatasetSummary summary{.training_count = pair_count, .item_count = item_count};
+    summary.user_count = pair_count / 64;
+    summary.mean_sqrt_user_ratings = mean_sqrt_count;
+    return *ResolveOptions({.objective = Objective::kPlays}, summary, 0).epochs;
+  };
+  EXPECT_EQ(get_epochs(52'000'000'000, 100'000'000, 7), 5);
+  EXPECT_EQ(get_epochs(20'000'000, 100'000, 7), 5);
+  EXPECT_EQ(get_epochs(10'000'000, 100'000, 7), 8);
+  EXPECT_EQ(get_epochs(100'000'000, 20'000, 7), 6);
+  EXPECT_EQ(get_epochs(52'000'000'000, 100'000'000, 2), 8);
 }
 
 }  // namespace
