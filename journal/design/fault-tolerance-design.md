@@ -116,7 +116,7 @@ limit. A stalled disk can delay a commit until its node is [faulty](storage-desi
 
 A node is dead at a heartbeat age of 1 s. That timeout grows to 1.5 s while many workers are late at once, and
 up to 6.2 s after many were late and then answered, as on an overloaded host. A new leader starts that timeout
-for the missing nodes only when no more are arriving.
+for the missing nodes only when no more are arriving. A large job [waits longer](late-repairs.md) before it replaces a silent worker.
 The [journal](failure-detection.md) has the alternatives.
 
 ## Slow workers

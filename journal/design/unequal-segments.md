@@ -73,7 +73,7 @@ only if it is faster than a fourth replica on the neighbours, which needs 75% of
 
 Spares for failures are often free: 2,048 stripes put 13 on the busiest of 500 workers, and of 475 too. Release 0.3.0 kept only
 free ones, so 128 workers had none, and two replacements gave six workers a fourth replica. From 100 workers at least two are now
-kept. They are the fastest workers, because a slow spare cannot hold a fast worker's segments.
+kept. Unless the very slow ones suffice, they are the fastest workers, because a slow spare cannot hold a fast worker's segments.
 
 ## Proportions that do not depend on the grid
 

@@ -13,13 +13,13 @@
 namespace dsgd {
 namespace {
 
-// A pass waits for the snapshots of a join, so one join costs at most a quarter of the training
+// A pass waits for the snapshots of a join, so one join costs at most an eighth of the training
 // that follows it. The copy of the ratings and initial rows before it takes up to twice as long.
-constexpr double kMinRemainingTimePerJoinTime = 4;
+constexpr double kMinRemainingTimePerJoinTime = 8;
 // The four other holders of a worker's segments send their missing copies at the commit.
 constexpr double kCommitSourceCount = 4;
 // A worker's cached partitions are read and shuffled again at about this rate.
-constexpr double kRereadPairsPerSecond = 8e6;
+constexpr double kRereadPairsPerSecond = 6e6;
 constexpr Duration kMaxSilenceTimeout = std::chrono::seconds(90);  // Far below kProgressTimeout.
 
 // The worker's part of the attempt is repeated, without its cache.

@@ -22,8 +22,8 @@ Duration ComputeSilenceTimeout(const JobRunSpec& spec, const RunState& state,
 // One instance serves one attempt.
 class RepairSchedule {
  public:
-  // Returns whether the commit will make the missing copies within about twice the time that a
-  // repair takes. A segment with two replicas then gets no new one. Call it for each plan.
+  // Returns whether the commit will make the missing copies within about three times the time that
+  // a repair takes. A segment with two replicas then gets no new one. Call it for each plan.
   bool DefersRepairs(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
                      int64_t unix_ms);
 
