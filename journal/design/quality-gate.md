@@ -158,3 +158,5 @@ The input's checks are in the status from the end of ingest, but the job fails o
 wants the workers back can cancel it.
 
 **Not checked.** The model after a refit is scored [only on pairs that it trained on](../bugs/gate/refit-never-scored.md), until the next night's comparison. Exchanged items on the newest day of ratings raise the RMSE by under 20%.
+
+The false alarms were counted on 165 clean nights of generated logs, Last.fm 2k and MovieLens, with windows of 7 and 28 days, and on 90 with 5 to 200 groups. None failed.

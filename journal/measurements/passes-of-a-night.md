@@ -35,6 +35,8 @@ a failure.
 
 ## Not done
 
+[The validation's ranking](../design/validation-ranking.md) has since replaced the lists, and the second item product.
+
 - The 8-bit scan is near its roofline, so only pruning can shorten it. The norms prune a warm model well: its scan took
   about 1 core-second on three replicas, and that of a model of three cold epochs 24.
 - Validation and comparison rank the trained model twice, because they exclude other pairs.
