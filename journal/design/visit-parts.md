@@ -42,6 +42,7 @@ did not count, since the link might be its own. On 123 machines the lanes kept r
 
 Each worker now reports its **backlog**, the parts that wait for its threads or its link, to the holders of the preceding segments. A sender takes the trainer with the least backlog and undelivered parts, less
 S/2 for each segment that it can train, where S is the visits in a window. A sender that is bound by its cores takes S/8. Equal backlogs change nothing, however long they are.
+No backlog puts three consecutive trainers into one rack: the simulator's loss of a rack found that they then lost a block that three workers had held.
 
 ## The model
 

@@ -99,12 +99,14 @@ uint32_t VisitPlanner::SelectTrainer(uint32_t column, uint32_t position, bool is
     for (const PartHolder& holder : holders | std::views::take(parameters_.copy_count - 1)) {
       if (holder.node != node) nodes.push_back(holder.node);
     }
+    // A backlog may justify two holders in one failure domain, but not all of them.
+    const size_t deficit = rule_.MeasureDeficit(nodes);
     const double cost = peer.backlog + peer.undelivered_count +
-                        2 * segment_cost * static_cast<double>(rule_.MeasureDeficit(nodes)) -
+                        2 * segment_cost * static_cast<double>(deficit) -
                         stripe_cost * GetReach(node, column, position);
     return std::tuple(!IsInSync(*placement_, segment, node),
                       is_audited && node == parameters_.local_node, rule_.IsRetiring(node),
-                      loads.stalled_nodes.contains(node), cost);
+                      loads.stalled_nodes.contains(node), deficit > 1, cost);
   };
   return std::ranges::min(ListActiveNodes(*placement_, segment), {}, rank_trainer);
 }
