@@ -88,6 +88,23 @@ digits in long ids, it takes 1.37 to 1.70 s against 1.69 to 2.00 s (three altern
 The checksums were unchanged. Prefetching the bitmap of used items then took `AddRecord` from 2.2 to 1.1 times `SumPlainPairs`, and a queue of prefetched counters took `SumField` from 2.2 to 1.1 times it.
 Reading a snapshot's files on all threads took the load from most of a night's `Read` of 10 s to 1 or 2 s. One host of 16 still needed 4 s for its new pages, and the plan waits for every offer.
 
+### From Parquet files
+
+`dsgd generate --days 29 --seed 211` with 280,000 users and 1M items, or 10,000 and 40,000, and a night's options at rank 8. Four workers of one thread, or four threads of `train`, share four CPUs with SeaweedFS.
+The machine's load average was 90 to 250. The releases alternate, and `submit` includes the copies to the standbys. In each release, `train` gave the digest of the night on S3.
+
+| Ingest seconds | 47M plays: 0.5.0 | Now | Ratio of the sums | 1.7M plays: 0.5.0 | Now |
+|---|---|---|---|---|---|
+| `submit`, cold, local | 13.5, 14.7, 12.3 | 9.0, 6.6, 7.1 | 0.56 | 1.21, 0.92, 1.00 | 0.80, 0.99, 0.86 |
+| `submit`, a night, local | 11.4, 12.0, 10.1 | 4.2, 3.3, 3.4 | 0.32 | 0.68, 0.68, 0.85 | 0.62, 0.58, 0.66 |
+| `submit`, cold, S3 | 14.9, 14.9, 14.9 | 9.5, 9.0, 10.3 | 0.64 | 1.15, 1.22, 1.06 | 1.07, 1.29, 1.07 |
+| `submit`, a night, S3 | 12.8, 12.0, 11.9 | 4.3, 3.8, 3.2 | 0.31 | 1.00, 0.89, 0.95 | 0.54, 0.70, 0.62 |
+| `train`, local | 12.2, 10.1, 9.3 | 7.8, 5.8, 4.3 | 0.57 | 0.68, 0.39, 0.56 | 0.28, 0.29, 0.29 |
+| `dsgd.train` in Python, S3 (0.5.0: its command) | 10.2, 9.3, 11.2 | 9.7, 9.2, 5.9 | 0.81 | 0.63, 0.84, 0.72 | 0.50, 0.56, 0.55 |
+| DuckDB 1.5.1, only the decayed sums, local | | 22.0, 12.9, 7.5 | | | 0.38, 0.40, 0.53 |
+
+So the goals of a quarter and a half are still missed at this size, and a small input gains little.
+
 ## What remains
 
 - A lost disk costs a read and a parse of every partition, and 17 GB on one link, although only its users' rows are sent. Merging those rows on all workers first would still send 10 GB, calculated, since each part needs its items' ids.
