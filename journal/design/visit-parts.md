@@ -71,6 +71,9 @@ Seconds on 123 workers with the table above. The links have 200 MB/s, or are dra
 The guess was that the window also limited the large cluster. It does not: parts alone gain 5% there. Backlogs have costs: with round trips of 40 ms an epoch takes up to a third longer than without them,
 and on 128 workers with 3 GB/s and changing slow hosts 1.4 times the bound instead of 1.3. `visit_model.py` has no parts: they are further independent columns with a proportional window, which the simulator checks.
 
+**On machines.** With parts and backlogs, the two item epochs of the target's event log on 128 x 8 cores took 28.8 and 27.9 s, for 3.4 and 4.1 GB per worker (one job). The 44 s above were for 3.2 GB of another input on other hosts.
+Links and stolen CPU time are now half of the time, and waiting 12 to 15%. Smaller clusters were not measured again.
+
 ## The default
 
 From six workers a window has 16 visits or more at the default d, so visits are the default there, with 1% audited. On four the model gives 4.3 s, and the ring's cores alone need 4.7. With one replica the ring stays, since it repeats nothing and skips rows.
@@ -78,6 +81,7 @@ The threshold of six is interpolated: no cluster of five to seven machines was m
 
 Of the seeds 300,000 to 309,999, with one to three parts and before the backlogs, 6,146 had a cut in the middle of an item epoch and 2,927 lost a visit. One job hung (seed 302,693).
 The network had reported a peer as stalled for packets of an earlier generation. The runner asked again only while states were in transit, so that peer never got the witness copies that the window needed. It now also asks while a peer is marked.
+With the backlogs, 824 further seeds passed, 390 of them with the rule on racks.
 
 ## At 128 workers
 
