@@ -50,7 +50,7 @@ After a failure in training, most of the cost is the commit, which takes 4 to 6 
 The other changes were not measured alone. The one run of the old code with three faults (2.93) also lost a slot without a fault, so it is no baseline.
 
 **The first limit, 4 J, was too low.** A night of six epochs with default options and those three faults then admitted two rounds of joins of 6 to 7 s each, and took 1.68 times as long. The failures themselves had lengthened the
-epochs from which the remaining time is estimated.
+epochs from which the remaining time is estimated. With 8 J it admitted none and took 1.32 times as long, of which the commit was 0.18. Its item epochs were then visits, and before in the ring.
 
 The model is harsher than the target in two ways. A segment's shards take 3.3 s of a link, which is 15% of its night and 3 to 7% at the target, since the sampled users' rows do not shrink with the job. And the detection's second
 is 4% of its night. **The target was not measured with faults.** Calculated, two crashes and a pause in training cost 3 s of detection, 2 to 5 s of waiting for the paused worker and 4 to 10 s in the commit: 5 to 10% of 180 s.

@@ -8,7 +8,9 @@ bool SilenceBudget::StartSilence(const NodeRecord& node, TimePoint silent_since,
                                  TimePoint now) {
   const uint64_t incarnation = node.identity.incarnation;
   silences_.erase(incarnation);
-  if ((total_durations_[incarnation] += now - silent_since) >= timeout) return false;
+  Duration& total = total_durations_[incarnation];
+  total += now - silent_since;
+  if (total >= timeout) return false;
   silences_[incarnation] = {&node, now, timeout};
   return true;
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <numeric>
 #include <set>
+#include <span>
 
 #include "base/median.h"
 #include "coordinator/run/fetched_versions.h"
@@ -170,7 +171,7 @@ std::vector<Node> SelectIngestWorkers(std::vector<Node> workers, bool requires_e
                       std::next(workers.begin(), static_cast<ptrdiff_t>(spare_count - slow_count)));
   if (slow_count == 0) return workers;
   std::ranges::move(slow_workers, std::back_inserter(workers));
-  for (Node& spare : std::views::drop(workers, workers.size() - spare_count)) spare.clear_speed();
+  for (Node& spare : std::span(workers).last(spare_count)) spare.clear_speed();
   return workers;
 }
 
