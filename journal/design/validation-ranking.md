@@ -28,7 +28,8 @@ The price is a second pass, which sends the users' rows again. An item with an e
 
 - At exponent 0, `validation` and `comparison` of that night had the same digits as with lists.
 - **The goal of 1.15 is not reached:** the ratios are 1.15, 1.33 and 1.33, and in CPU seconds 1.57, 1.04 and 1.04. The ranking is 5 to 6% of such a night.
-- The first three rows are one run each, and the first predates other changes of ingest and training. The wall time on separate machines was not measured.
+- The first three rows are one run each, and the first predates other changes of ingest and training.
+- On 128 machines with the target's log, the two passes after the last epoch took 3.3 s of a cold job of 367 s (one run), with definitions of 5.8 and 7.1 MB. Lists were never timed at that size.
 - **Wrong guess: counters would scan less.** A column is scanned to its end before the next one starts, so the first columns see the low scores of pairs that later columns would have ended.
 - A ranking's passes no longer count diverged rows or sum the mean item, and the item product is computed once.
 
