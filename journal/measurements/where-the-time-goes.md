@@ -52,3 +52,7 @@ The limit of the read assumes 7 bytes per event, which is a user's id once a day
 
 The next night showed a cascade without any injected fault, and took 151 s. A worker's event loop waited for over a second behind page faults, and the leader declared it dead. Another worker took its slot, so all read the 28 days again.
 That worker exceeded its memory limit and was killed. Stored segments then filled the disks and evicted the cache of partitions, so the third night also read everything, in 158 s. All three committed.
+
+## After the first changes
+
+**Question.** Does the event log now commit at the full size with default options, where does a night's time go, and what do two crashes and a pause of 30 s add? Visits in parts were only modelled at that size.
