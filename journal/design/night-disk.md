@@ -17,6 +17,10 @@ A night is shorter than the interval of checkpoints. The cache could take half o
 Now the job tells the store the size of its version, with the replicas that failures add. Segments and the entries of other jobs get only what that leaves. The job's own snapshot keeps the earlier rule.
 So a steady night writes 10 GB instead of 16, and 23 GB are in use at its commit. It then has no stored segments, and a restart ingests again from the snapshot and the input.
 
+That reserve was not enough at the full size. The cold job lasted over 300 s, so it also wrote a checkpoint. That filled 19 disks and evicted their snapshots, which have 4.5 GB, and the next night read all 28 days.
+A full disk now evicts the segments first, and the snapshots only if that frees too little. The interval of checkpoints starts with training, since none saves the work of ingest.
+Three versions and a snapshot still fill 24 GB, so such disks need `--keep-versions 1`.
+
 **Not chosen:** to store no segments in any night. With room, they are written during the epochs for under 1% of the CPU time, and a tested promise needs them: a warm job survives a power cut
 and a lost disk without its input.
 

@@ -5,16 +5,20 @@
 #include <cstdint>
 #include <mutex>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "storage/disk.h"
 
 namespace dsgd {
 
-// As a Disk it is `primary`, except that a write that finds the device full deletes every file of
-// `cache` and is tried again. Thread-safe.
+// As a Disk it is `primary`, except that a write that finds the device full deletes files of
+// `cache` and is tried again: first all but the snapshots, and then those too. Thread-safe.
 class CacheEvictingDisk final : public Disk {
  public:
+  // The cache's files NAME.* are a snapshot if one of them has this extension.
+  static constexpr std::string_view kSnapshotSuffix = ".snapshot";
+
   CacheEvictingDisk(Disk& primary, Disk& cache) : primary_(primary), cache_(cache) {}
 
   void WriteFile(const std::string& name, const Buffer& content) override {
@@ -45,15 +49,19 @@ class CacheEvictingDisk final : public Disk {
   bool IsPrimaryWriting() const { return primary_write_count_ > 0; }
   // Returns how often the cache's files have been deleted.
   uint64_t GetEvictionCount() const { return eviction_count_; }
+  // Returns GetEvictionCount() after the last eviction that deleted the snapshots, or 0.
+  uint64_t GetLastSnapshotEviction() const { return last_snapshot_eviction_; }
 
  private:
-  void EvictCache();
+  // Does nothing if another thread has evicted files since GetEvictionCount() was `eviction_count`.
+  void EvictCache(uint64_t eviction_count);
 
   Disk& primary_;
   Disk& cache_;
   std::mutex cache_write_mutex_;
   std::atomic<uint32_t> primary_write_count_ = 0;
   std::atomic<uint64_t> eviction_count_ = 0;
+  std::atomic<uint64_t> last_snapshot_eviction_ = 0;
 };
 
 }  // namespace dsgd

@@ -42,6 +42,7 @@ void Checkpointer::ResetToState(const RunState& state) {
 
 void Checkpointer::StartPass(const RunState& state, const PassSpec& spec,
                              const Buffer& encoded_spec, bool is_unstarted, Instant now) {
+  if (spec.index == 0) checkpointed_at_ = now.time;  // A checkpoint saves none of ingest's work.
   const Duration age = now.time - checkpointed_at_;
   if (spec.is_final) {
     collector_ = ShardCollector(blobs_, spec.index, std::nullopt);

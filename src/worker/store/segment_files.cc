@@ -10,12 +10,13 @@
 #include "base/buffer_concatenation.h"
 #include "base/hash.h"
 #include "base/proto.h"
+#include "storage/cache_evicting_disk.h"
 
 namespace dsgd {
 namespace {
 
 constexpr std::string_view kSegmentSuffix = ".segment";
-constexpr std::string_view kSnapshotSuffix = ".snapshot";
+constexpr std::string_view kSnapshotSuffix = CacheEvictingDisk::kSnapshotSuffix;
 constexpr size_t kDigestTextBytes = 32;
 // Smaller buffers are copied into parts of about this size, to save files and syncs.
 constexpr uint64_t kMinPartBytes = 4 << 20;

@@ -494,9 +494,14 @@ void SegmentStore::DropEntry(const std::string& name) {
 
 void SegmentStore::ForgetEvictedEntries() {
   const uint64_t eviction_count = disk_.GetEvictionCount();
-  if (std::exchange(eviction_count_, eviction_count) == eviction_count || entries_.empty()) return;
-  spdlog::warn("the disk is full, so the stored segments were deleted");
-  DropEntries([](const Entry&) { return true; });
+  const uint64_t previous_count = std::exchange(eviction_count_, eviction_count);
+  if (previous_count == eviction_count || entries_.empty()) return;
+  const bool has_snapshots = disk_.GetLastSnapshotEviction() <= previous_count;
+  spdlog::warn("the disk is full, so the stored segments{} were deleted",
+               has_snapshots ? "" : " and the cached partitions");
+  DropEntries([&](const Entry& entry) {
+    return !has_snapshots || !entry.IsSnapshot() || !entry.buffers.empty();
+  });
 }
 
 }  // namespace dsgd

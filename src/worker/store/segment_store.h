@@ -77,7 +77,7 @@ class SegmentStore {
   // Starts no further write while the result of the last call exists.
   ReleaseHandle PauseWrites();
   // Sets the size of the blobs that the running job will write. A blob that finds the disk full
-  // evicts the snapshots too, so segments and the entries of other jobs leave that much room.
+  // evicts the cache, so segments and the entries of other jobs leave that much room.
   void SetExpectedBlobBytes(uint64_t byte_count) { expected_blob_bytes_ = byte_count; }
 
  private:

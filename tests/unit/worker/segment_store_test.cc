@@ -271,6 +271,20 @@ TEST_F(SnapshotStoreTest, ReplacesThePreviousOneOnlyWhenItsJobHasSucceeded) {
   EXPECT_EQ(disk.GetUsedBytes(), 0);
 }
 
+TEST_F(SnapshotStoreTest, AFullDiskEvictsItOnlyIfTheSegmentsFreeTooLittle) {
+  StoreSnapshot("a", "music");
+  const uint64_t snapshot_bytes = disk.GetUsedBytes();
+  StoreSegment("b");
+  disk.SetCapacity(disk.GetUsedBytes());
+  blob_disk.WriteFile("first", Buffer::Allocate(disk.GetUsedBytes() - snapshot_bytes));
+  EXPECT_TRUE(process->store.ListDatasets("b").empty());
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "a");
+  blob_disk.WriteFile("second", Buffer::Allocate(snapshot_bytes));
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "");
+  EXPECT_TRUE(segment_files.ListFiles().empty());
+  EXPECT_THROW(blob_disk.WriteFile("third", Buffer::Allocate(snapshot_bytes)), Error);
+}
+
 TEST_F(SnapshotStoreTest, KeepsAndLoadsThoseOfTwoSlots) {
   StoreSnapshot("a", "music");
   StoreSnapshot("b", "music", 3);
