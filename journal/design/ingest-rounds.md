@@ -51,6 +51,7 @@ The memory estimate had the same error, at 22 bytes per pair.
 |---|---|
 | Offers list the items of a bitmap, so the pairs are counted once instead of twice. A cached dictionary is already in order | `OfferItemIds` takes 1.2 CPU seconds instead of 3.1, for 53M pairs on 4 workers |
 | The previous version's shards are read during the earlier rounds, one at a time, and reduced to their items and the users that a sample is likely to have. A shard with too few of those is read again | That round had taken 2.3 s on 8 machines, and 8.6 s after the ranges had moved. Not timed on machines since |
+| The items of moved users are looked up in the sorted dictionary with batched prefetches | They had taken 3 to 8 core-seconds per worker on 128 machines. A local profile has 40% less, in one run each |
 | A chart's ids are one string | `MoveUsers` had cost each of 128 workers 0.5 CPU seconds, most of it in `malloc` and serial |
 
 The profile after the merge is now flat: no function has over 4%, except the kernel's clearing of new pages. A worker's 26 stripes leave a fifth of 8 threads' time idle while they are built, about 0.5 s, which was left.

@@ -47,6 +47,12 @@ class SharedIdTable {
     const auto get_id = [&](size_t position) -> const HashedId& {
       return std::invoke(projection, elements[position]);
     };
+    if (base_.GetIndexLimit() > 0) {
+      std::vector<uint64_t> hashes(elements.size());
+      for (size_t position = 0; position < elements.size(); ++position)
+        hashes[position] = get_id(position).hash;
+      base_.PrefetchIds(hashes);
+    }
     for (size_t position = 0; position < elements.size();) {
       if (inserter.next_index_ == inserter.end_index_) ReserveIndices(inserter);
       const std::shared_lock lock = LockShared();

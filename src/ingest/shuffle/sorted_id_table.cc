@@ -8,6 +8,7 @@
 namespace dsgd::shuffle {
 namespace {
 
+constexpr int kRefinementCount = 3;
 constexpr std::string_view kChunkSubject = "a chunk of ids";
 
 struct ChunkReader {
@@ -104,15 +105,37 @@ SortedIdTable::SortedIdTable(std::vector<Buffer> chunks, uint32_t index_limit, u
 }
 
 // Hashes are uniform, so each interpolation reduces the error to about its square root.
-size_t SortedIdTable::FindPosition(uint64_t hash) const {
+size_t SortedIdTable::RefinePosition(uint64_t hash, size_t position) const {
   const auto count = static_cast<int64_t>(order_.size());
-  if (count == 0) return 0;
-  const auto prefix = static_cast<int64_t>(hash >> 32);
-  int64_t position = prefix * count >> 32;
-  for (int step = 0; step < 3; ++step) {
-    position += (prefix - hash_prefixes_[position]) * count >> 32;
-    position = std::clamp<int64_t>(position, 0, count - 1);
+  const int64_t error = static_cast<int64_t>(hash >> 32) - hash_prefixes_[position];
+  return std::clamp<int64_t>(static_cast<int64_t>(position) + (error * count >> 32), 0, count - 1);
+}
+
+void SortedIdTable::PrefetchIds(std::span<const uint64_t> hashes) const {
+  if (order_.size() == 0) return;
+  std::vector<size_t> positions(hashes.size());
+  for (int step = 0; step <= kRefinementCount; ++step) {
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      size_t& position = positions[index];
+      position =
+          step == 0 ? EstimatePosition(hashes[index]) : RefinePosition(hashes[index], position);
+      __builtin_prefetch(&hash_prefixes_[position]);
+    }
   }
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    positions[index] = std::min(FindPosition(hashes[index]), order_.size() - 1);
+    __builtin_prefetch(&order_[positions[index]]);
+  }
+  for (const size_t position : positions) PrefetchEntry(order_[position]);
+  for (const size_t position : positions) PrefetchRecord(order_[position]);
+}
+
+size_t SortedIdTable::FindPosition(uint64_t hash) const {
+  const size_t count = order_.size();
+  if (count == 0) return 0;
+  const uint64_t prefix = hash >> 32;
+  size_t position = EstimatePosition(hash);
+  for (int step = 0; step < kRefinementCount; ++step) position = RefinePosition(hash, position);
   while (position > 0 && hash_prefixes_[position - 1] >= prefix) --position;
   while (position < count && hash_prefixes_[position] < prefix) ++position;
   return position;

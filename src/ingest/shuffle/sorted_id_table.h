@@ -55,6 +55,8 @@ class SortedIdTable {
   }
   void PrefetchRecord(uint32_t index) const { __builtin_prefetch(records_[index]); }
 
+  // Loads what Find reads for these hashes, one step at a time for all of them.
+  void PrefetchIds(std::span<const uint64_t> hashes) const;
   std::optional<uint32_t> Find(const HashedId& id) const;
   // Returns the first index in the order of GetBucket whose id is not less than `id`, or the end.
   const uint32_t* FindLowerBound(const HashedId& id) const;
@@ -62,6 +64,9 @@ class SortedIdTable {
   std::span<const uint32_t> GetBucket(uint32_t bucket, uint32_t bucket_count) const;
 
  private:
+  // These estimate the position of `hash` in order_, which is not empty.
+  size_t EstimatePosition(uint64_t hash) const { return (hash >> 32) * order_.size() >> 32; }
+  size_t RefinePosition(uint64_t hash, size_t position) const;
   // Returns the first position in order_ whose hash has at least the upper 32 bits of `hash`.
   size_t FindPosition(uint64_t hash) const;
 
