@@ -38,16 +38,18 @@ These failed: a common direction in the random items (no change), a lower learni
 
 ## Held-out logs
 
-`bench/warm_start_chain.py` on event logs with 16 markets, against six epochs with a new seed every night. Standard errors follow the ratios.
+`bench/warm_start_chain.py` on event logs with 16 markets and on drift, against six epochs with a new seed every night. Standard errors follow the ratios.
 
 | Pairs | Nights | Last alpha | NDCG@10 | Light users | Worst market | Median cosine between nights; with six epochs |
 |---|---|---|---|---|---|---|
 | 25M | 14 | 0.7 | 1.098, .004 | 1.114, .010 | 1.048, .004 | 1.00; .99 |
 | 95M | 14 | 0.7 | 1.072, .003 | 1.081, .011 | 1.026, .005 | 1.00; 1.00 |
+| Drift, 550,000 users | 14 | 0.7 | 1.067, .002; new items 1.061, .004 | 1.062, .004 | | .98; .97 |
 | 530M | 4 | 0.7 | .997, .008 | 1.000, .039 | **.927**, .022 | .93; .98 |
 | 530M, another seed | 4 | 0.7 | 1.012, .004 | 1.050, .028 | **.942**, .035 | .93; .98 |
 
 At 6B pairs and 30M items, two runs had .987 of eight epochs' NDCG@10 (standard error about .03) and .96 to .97 of their recall@20; six epochs had .987 and .99. The margin fell with the size, so that alpha now falls to 0.5 between 100M and 400M pairs.
+With it, the float32 copy has 1.022 on one window of a new log of 511M pairs, light users 1.075, and 15 markets from .98 to 1.21. The other has .91, with one seed on each side. **So the bar for markets and the cosine is met up to 100M pairs, and not shown from 500M on.**
 
 ## Where it is not the default
 

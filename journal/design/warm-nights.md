@@ -97,4 +97,7 @@ Removing a new item's random row raises drift's new items from .74 to .96. Keepi
 A market that opens has 1.0 of six cold epochs on its third night, but .77 of five. 30Music's new items have .72 to .90. A night of these real logs is a week or more; with a window of 200 such steps, 30Music has .98 and MovieLens .94, against .99 and .96 for five cold epochs.
 Drift falls from 1.03 to 1.00 in ten nights, since new items are solved from old ones, so every fourteenth night is cold.
 
+On held-out logs, against six cold epochs: a chain of 13 nights on a drift log of 550,000 users has 1.049 (standard error .014; lowest night 1.015), light users 1.044, new items 1.076 and a cosine of 1.00.
+In the float32 copy, a night that repeats a window of 511M pairs has 1.029, and no market below 1.00. No chain of moving windows was run at that size.
+
 A first version omitted the product for the rotation when the job had validation. No direction was then kept, and small markets lost half. Only the cosine over a whole chain showed that in the unit tests.
