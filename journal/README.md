@@ -1,7 +1,7 @@
 # Journal
 
 The record of why dsgd is as it is: each decision with its options, numbers, failures and wrong guesses. An entry describes the code of its time.
-[The manual](../docs/manual.md) and [the architecture](../docs/architecture.md) describe today's product.
+[The tutorial](../docs/manual.md) and [the architecture](../docs/architecture.md) describe today's product.
 
 | Directory | One file for each |
 |---|---|

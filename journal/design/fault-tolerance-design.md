@@ -19,7 +19,7 @@ The third such worker, or the last worker, fails the job with its error.
 **Limit.** Nothing ends while there is no leader, which needs three running meta nodes. Once three or
 more have stopped, as in a power cut, the cluster resumes only when **all five** are back, with at least
 three intact disks. With one still missing it stays unavailable and logs why, because that node may
-hold the only copy of a write. [Forced recovery](../../docs/manual.md#forced-recovery) continues without it.
+hold the only copy of a write. [Forced recovery](../../docs/troubleshooting.md#forced-recovery) continues without it.
 
 ### P2: versions
 
@@ -56,7 +56,7 @@ connections.
 
 **Limit.** If every replica of a segment is lost (three neighbours, a power cut, or one worker with
 `--replicas 1`), the job resumes from its last checkpoint, taken every 5 minutes, or from the start if there is none.
-It takes its ratings from the [workers' disks](../../docs/manual.md#stored-segments). Only if a segment is on none of them does it
+It takes its ratings from the [workers' disks](../../docs/operations.md#stored-segments). Only if a segment is on none of them does it
 ingest again, and then it fails if a file's name, size or time, or any row, has changed.
 `max_sub_epochs_repeated` reports the work that was repeated. The bits are the same.
 

@@ -16,7 +16,7 @@ With five meta nodes:
 | One or two nodes are down | The cluster keeps working. |
 | A node returns with an intact, old or empty disk | It copies the data from the others, and then votes again. |
 | Three or more nodes restart, as after a power loss | The cluster resumes once **all five** are up. Two disks may be old or empty. |
-| Three or more restart and one stays away, or three disks are lost | The nodes wait and log why. See [forced recovery](../../docs/manual.md#forced-recovery). |
+| Three or more restart and one stays away, or three disks are lost | The nodes wait and log why. See [forced recovery](../../docs/troubleshooting.md#forced-recovery). |
 
 A node logs each change of state as `etcd member NAME: ...`. Until it votes, it counts as failed and
 `cluster status` shows it as `joining`, so wait for `live` between the steps of a rolling restart.

@@ -88,5 +88,5 @@ leaves them to other replicas if the memory limit has no room for that. It store
 its queued shards are on disk.
 
 If a segment loses all its replicas, digests differ, a parcel cannot be decoded, or a worker that fails during
-ingest [cannot be replaced](ingest-design.md#lost-workers), the job starts a new **attempt**. It loads its [stored segments](../../docs/manual.md#stored-segments) or else ingests
+ingest [cannot be replaced](ingest-design.md#lost-workers), the job starts a new **attempt**. It loads its [stored segments](../../docs/operations.md#stored-segments) or else ingests
 again, and continues from the last checkpoint or else from the start. [Promises](../../docs/promises.md) gives the limits.

@@ -15,7 +15,14 @@ DOCUMENTS = [
     for pattern in ("*.md", "docs/*.md", "journal/**/*.md")
     for path in REPOSITORY.glob(pattern)
 ]
+# The examples of each page depend on those of the preceding pages.
+MANUAL_PAGES = ("manual.md", "operations.md", "troubleshooting.md")
+ETCD_OPTIONS = {"--max-request-bytes", "--max-txn-ops"}
 BLOCK_SEPARATOR = "--- next block ---"
+
+
+def read_pages(*names):
+    return "".join((REPOSITORY / "docs" / name).read_text() for name in names)
 
 
 def list_anchors(path):
@@ -40,7 +47,7 @@ def read_help(*command):
 def test_the_examples_of_the_manual_run(tmp_path):
     """One shell runs the `sh` and `python` blocks. A `text` block has excerpts of the output."""
     commands, expected_outputs = [], []
-    for language, block in CODE_BLOCK.findall((REPOSITORY / "docs/manual.md").read_text()):
+    for language, block in CODE_BLOCK.findall(read_pages(*MANUAL_PAGES)):
         code = textwrap.dedent(block)
         if language == "text":
             expected_outputs[-1] = code.splitlines()
@@ -95,7 +102,7 @@ def test_documents_named_in_source_files_exist():
 
 def test_the_options_in_the_manual_and_the_cli_reference_exist():
     option_pattern = re.compile(r"(?<![\w-])--[a-z][a-z-]+")
-    text = "".join((REPOSITORY / "docs" / name).read_text() for name in ("manual.md", "cli.md"))
+    text = read_pages(*MANUAL_PAGES, "cli.md")
     # A line with a prompt may run another program.
     options = set(option_pattern.findall(re.sub(r"^ *\$ .*$", "", text, flags=re.MULTILINE)))
-    assert options - set(option_pattern.findall(read_help())) == set()
+    assert options - set(option_pattern.findall(read_help())) == ETCD_OPTIONS
