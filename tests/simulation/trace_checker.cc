@@ -315,7 +315,10 @@ void TraceChecker::ObserveCommand(const Packet& packet) {
   PassSpec pass = PassSpec::Decode(packet.attachments.at(0));
   auto& passes = runs_[GetRunOrder(command.run())].passes;
   const Json& request = history_.jobs.at(runs_[GetRunOrder(command.run())].job_id).request;
-  const int segment_count = history_.FindPlacement(GetRunOrder(command.run()), 1)->segments_size();
+  // Generation 1 belongs to the ingest and has no segments, so this reads the run's newest one.
+  const auto placements_end =
+      history_.placements.upper_bound({GetRunOrder(command.run()), UINT64_MAX});
+  const int segment_count = std::prev(placements_end)->second.segments_size();
   const bool has_visits =
       request.value("audit_fraction", segment_count >= 6 && request.at("replicas") > 1 ? 0 : 1.0) <
       1;
