@@ -56,3 +56,4 @@ That worker exceeded its memory limit and was killed. Stored segments then fille
 ## After the first changes
 
 **Question.** Does the event log now commit at the full size with default options, where does a night's time go, and what do two crashes and a pause of 30 s add? Visits in parts were only modelled at that size.
+That run lost its cache before the night (below), so the same question needed a third.
