@@ -57,3 +57,7 @@ That worker exceeded its memory limit and was killed. Stored segments then fille
 
 **Question.** Does the event log now commit at the full size with default options, where does a night's time go, and what do two crashes and a pause of 30 s add? Visits in parts were only modelled at that size.
 That run lost its cache before the night (below), so the same question needed a third.
+
+## The brief's size, and steady nights
+
+**Questions.** How long do the brief's 25B pairs take on 40 machines, where release 0.5.0 took 887 s? What does a night cost once the plan of speeds has settled, and with faults? An eighth of the log on 16 machines answers the second.
