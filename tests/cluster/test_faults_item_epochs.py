@@ -1,6 +1,8 @@
 """Faults in the middle of an item epoch of plays, whose blocks are trained once."""
 
 from collections import Counter
+from itertools import groupby
+from operator import itemgetter
 
 import pytest
 from support.fault_scenario import describe_job
@@ -16,13 +18,17 @@ def pause_in_item_epoch(scenario, job_id, name):
     """Pauses the worker while some columns of an item epoch have started and cannot finish."""
 
     def list_newest_events():
-        return [[], *group_by_epoch(scenario.trace.list_visit_events(job_id)).values()][-1]
+        """Reads only the worker's last epoch, since a longer check would outlast the epoch."""
+        events = reversed(scenario.trace.list_visit_events(job_id))
+        own_events = (event for event in events if event["worker"] == name)
+        return next(
+            (list(epoch) for _, epoch in groupby(own_events, itemgetter("run", "pass"))), []
+        )
 
     def is_in_progress(events):
-        own_events = [event for event in events if event["worker"] == name]
-        final_count = sum(event["position"] == GRID_SIZE for event in own_events)
+        final_count = sum(event["position"] == GRID_SIZE for event in events)
         # Its three segments have more home columns than that.
-        return any(map(is_visit, own_events)) and final_count < 3 * events[0]["part_count"]
+        return any(map(is_visit, events)) and final_count < 3 * events[0]["part_count"]
 
     def try_pause():
         if not is_in_progress(list_newest_events()):
