@@ -128,6 +128,20 @@ TEST(Handover, ItContinuesUnderANewLeader) {
       UseLongJob);
 }
 
+TEST(Handover, ALeaderThatReachesOnlyLeavingWorkersLetsNoneExit) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForEpoch(1);
+        const Names names = script.ListMembers(0);
+        Names staying_names = script.cluster.worker_names;
+        for (const std::string& name : names) std::erase(staying_names, name);
+        script.faults.CutOffMetaNodeFor(script.cluster.GetLeaderName(), staying_names, 15s);
+        Preempt(script, names);
+        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
+      },
+      UseLongJob);
+}
+
 // Until the commit, only the leader's memory lists the final shards. Its successor needs a replica.
 TEST(Handover, SegmentsAreHandedOverUntilTheCommit) {
   ExpectScriptToPass(

@@ -297,6 +297,23 @@ void Membership::UpdateReadiness() {
   }
 }
 
+// A handover also ends if its data has no target. That is valid only if no other leader has one.
+bool Membership::IsCutOffFromRecipients() const {
+  size_t live_count = 0;
+  bool has_cut_off_worker = false;
+  for (const auto& [name, identity] : known_nodes_) {
+    const auto node = nodes_.find(name);
+    const bool has_record = node != nodes_.end();
+    if (!IsExpectedWorker(identity) || (has_record && node->second.is_leaving)) continue;
+    if (has_record && node->second.is_live) {
+      ++live_count;
+    } else {
+      has_cut_off_worker |= !HasDied(identity);
+    }
+  }
+  return has_cut_off_worker && live_count < kHandoverCopyCount;
+}
+
 void Membership::ConfirmHandovers() {
   if (is_confirming_handovers_) return;
   std::vector<std::pair<Address, uint64_t>> finished;  // With the sessions' numbers.
@@ -306,7 +323,7 @@ void Membership::ConfirmHandovers() {
     if (!session.may_exit && !is_handing_over_(name))
       finished.emplace_back(node.identity.address, session.number);
   }
-  if (finished.empty()) return;
+  if (finished.empty() || IsCutOffFromRecipients()) return;
   is_confirming_handovers_ = true;
   confirm_leadership_(scope_.Bind([this, finished] {
     is_confirming_handovers_ = false;

@@ -130,6 +130,7 @@ class Membership final : public MembershipView {
   // Returns no route if the node has no relays.
   std::optional<LinkRoute> FindRelayedRoute(const NodeIdentity& node) const;
   void UpdateReadiness();
+  bool IsCutOffFromRecipients() const;
   void ConfirmHandovers();
   void RequestHeartbeats();
   void AnnounceTerm();
