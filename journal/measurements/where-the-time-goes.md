@@ -56,7 +56,45 @@ That worker exceeded its memory limit and was killed. Stored segments then fille
 ## After the first changes
 
 **Question.** Does the event log now commit at the full size with default options, where does a night's time go, and what do two crashes and a pause of 30 s add? Visits in parts were only modelled at that size.
-That run lost its cache before the night (below), so the same question needed a third.
+
+The cold job now commits: **in 367 s** (commit e84ff943), and **in 582 s** on other machines with much more steal (840c6aa0). Both had 749M users, 107M items, 50.7B pairs, five epochs, validation, 16 groups and at most 18.6 GB per worker.
+The table is the first; the last column of figures is the second's. The limit of the cold job is 75 s.
+
+| Phase | Limit | 50% | 90% | Last | Compute | Network | Steal | Link | Disk | Wait | GB received | Second run | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Read and shuffle | 18 | 109 | 111 | 128 | 34 | 20 | 10 | 32 | 0 | 4 | 17.0 | 201 | A slower machine: 45 s of steal |
+| Merge | 1.3 | 6.1 | 7.7 | 11.2 | 67 | 3 | 3 | 0 | 0 | 27 | 0 | 18.4 | A slower machine |
+| Exchange item ids | 0.5 | 1.5 | 2.2 | 3.5 | 42 | 15 | 8 | 23 | 0 | 12 | 0.2 | 7.0 | A slower machine |
+| Move users | 0 | 0.9 | 2.1 | 3.3 | 6 | 8 | 6 | 23 | 0 | 56 | 0.1 | 5.4 | More users to send |
+| List items | 0.6 | 2.8 | 4.9 | 8.0 | 29 | 7 | 5 | 1 | 0 | 58 | 0.1 | 10.4 | More work: the items of moved users |
+| Build stripes | 1.2 | 2.5 | 3.6 | 6.4 | 46 | 5 | 3 | 0 | 0 | 46 | 0 | 8.7 | A slower machine |
+| Copies to standbys | 8.1 | 13.0 | 20.1 | 27.3 | 5 | 19 | 11 | 42 | 0 | 23 | 3.3 | 39.2 | A slower machine: 14 s of steal |
+| Initialization | 0.5 | 2.1 | 2.6 | 5.9 | 13 | 51 | 5 | 0 | 16 | 15 | 0 | 9.3 | A slower machine |
+| User epoch 1 | 8.4 | 16.4 | 20.7 | 33.8 | 26 | 18 | 12 | 35 | 0 | 9 | 3.4 | 47.3 | A slower machine: 18 s of steal |
+| Item epoch 2 | 8.4 | 28.0 | 28.7 | 28.8 | 21 | 15 | 14 | 35 | 0 | 15 | 3.4 | 62.4 | All end together, behind slow links |
+| User epoch 3 | 8.4 | 15.7 | 18.9 | 30.2 | 28 | 22 | 9 | 32 | 0 | 9 | 3.4 | 52.2 | The same machine |
+| Item epoch 4 | 10.3 | 27.1 | 27.7 | 27.9 | 22 | 18 | 12 | 36 | 0 | 12 | 4.1 | 55.9 | All end together |
+| User epoch 5, with a checkpoint | 5.8 | 16.5 | 20.2 | 28.9 | 28 | 20 | 8 | 27 | 6 | 11 | 4.0 | 35.3 | A slower machine |
+| Ranking | 0.1 | 2.1 | 2.5 | 3.2 | 11 | 15 | 7 | 26 | 4 | 37 | 0.3 | 3.9 | Broadcasts from the leader |
+| Commit | 2.7 | 6.3 | 8.3 | 13.3 | 5 | 5 | 3 | 7 | 57 | 24 | 0.3 | 15.3 | Slower disks |
+
+NDCG@10 was .0089 in both, and .0056 to .0117 by market. In 4 and 5 of the 16 markets it was below that of the market's recent chart. Both jobs chose a trend exponent of 0.
+
+**No night finished at this size.** Both were stopped when their ingest had taken over 195 s, to save machine time.
+
+| Run | Read, s | Cause |
+|---|---|---|
+| First | 168 | A checkpoint had filled 19 disks and evicted their caches, so all 28 days were read. [Fixed](../design/night-disk.md), and all 126 snapshots survived in the second run |
+| Second | 160 | The speeds learned in the cold job reordered the ring, so nearly every worker sent its 4.7 GB snapshot to another. By design that happens once after a job without a cache. It cost 0.6 of a night's training, where `kMoveCost` assumes 0.3 |
+
+From the first run's phases, a night whose caches stay in place takes about 250 s, and about 190 s with the three epochs of `--initialization previous`. Its limit is 58 s with five epochs.
+
+**What stands in the way.**
+
+1. **The slowest machines.** Outside the item epochs, the last worker takes twice as long as the median, which is about 90 s of such a night. All three replicas solve every user, so a slow one cannot give its work away.
+   Whether the learned speeds remove that tail is unmeasured.
+2. **Bytes.** Every worker receives nearly all item rows in each user epoch, and a third of them at thrice the width in each item epoch: 17 GB in five epochs, and 3.3 GB of copies. The median worker received 120 to 210 MB/s.
+3. **The cache follows the ring's order.** A new plan of speeds, or one lost disk, costs more than the whole target.
 
 ## The brief's size, and steady nights
 
