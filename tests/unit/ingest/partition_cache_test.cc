@@ -209,7 +209,7 @@ TEST_F(PartitionCacheTest, AReplacementMergesMoreRowsThanItMayRetain) {
     return IngestSpec{.options = {.objective = Objective::kPlays, .grid_size = kWorkerCount},
                       .source = OpenInputSource(input, Objective::kPlays, {}),
                       .worker_count = kWorkerCount,
-                      .max_retained_bytes = 1'000'000,
+                      .max_retained_bytes = 600'000,
                       .cache = CacheSpec{UINT64_MAX, TimeWindow::FromOptions(input)}};
   };
   RunNight(create_spec(1));
