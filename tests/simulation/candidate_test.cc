@@ -53,7 +53,7 @@ void PlanRefusedJobs(Scenario& scenario) {
 TEST(Candidates, KeepEveryPromiseUnderFaults) {
   constexpr uint64_t kProcessCount = 4;
   const char* variable = std::getenv("DSGD_CANDIDATE_SEEDS");
-  const std::string range = variable != nullptr ? variable : "0-47";
+  const std::string range = variable != nullptr ? variable : "0-55";
   const uint64_t first_seed = std::stoull(range);
   const uint64_t last_seed = std::stoull(range.substr(range.find('-') + 1));
   std::set<std::string> paths;
