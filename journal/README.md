@@ -19,4 +19,4 @@ The record of why dsgd is as it is: each decision with its options, numbers, fai
 | Quality gate | [The gate](design/quality-gate.md), [candidates](design/candidates.md), [groups](design/user-groups.md) | [gate](bugs/gate) |
 | Between the nights | [Refresh](design/refresh.md), [the items of a group](design/group-items.md), [deleting users](design/excluded-users.md), [top-k](design/top-k.md) | |
 | Clients and operation | [Times of commands](measurements/command-times.md), [the status page](design/status-page.md) | [clients](bugs/clients), [operations](bugs/operations) |
-| Speed | [The new epochs](measurements/epochs-on-machines.md), [separate machines](measurements/scale.md), [a cluster's epoch](measurements/cluster-epoch.md), [build time](measurements/build-time.md), [CI](measurements/ci-time.md) | |
+| Speed | [Against 0.5.0](measurements/against-release-0.5.0.md), [The new epochs](measurements/epochs-on-machines.md), [separate machines](measurements/scale.md), [a cluster's epoch](measurements/cluster-epoch.md), [build time](measurements/build-time.md), [CI](measurements/ci-time.md) | |
