@@ -99,3 +99,16 @@ From the first run's phases, a night whose caches stay in place takes about 250 
 ## The brief's size, and steady nights
 
 **Questions.** How long do the brief's 25B pairs take on 40 machines, where release 0.5.0 took 887 s? What does a night cost once the plan of speeds has settled, and with faults? An eighth of the log on 16 machines answers the second.
+
+Commit 840c6aa0, one run each. The 40 machines included processors without AVX-512, and are not those of the run of 0.5.0.
+
+| Job | Total, s | Ingest | Five epochs and ranking | Commit | NDCG@10 |
+|---|---|---|---|---|---|
+| `synthetic:ratings=25000000000,seed=83`, cold, 40 machines | 244 | 93 | 128 | 23 | .0626; 0.5.0 had .061 |
+| `synthetic:users=80000000`, first night, 16 machines | 158 | 92 | 53 | 13 | .0123 |
+| Second night | 103 | 32 | 59 | 12 | .0117 |
+| Third night | 114 | 36 | 70 | 8 | .0127 |
+| The third again, with two workers killed and one paused for 30 s | 117 | 39 | 71 | 6 | The same digest |
+
+The faults came 5, 18 and 38 s after the first pass, so none hit ingest, where they [cost far more](../design/late-repairs.md). The repeated night also had all 28 days in its cache.
+Its 2% are within the difference between the two nights without faults.
