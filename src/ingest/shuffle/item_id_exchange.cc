@@ -30,7 +30,14 @@ void WriteSequence(size_t count, const auto& get_number, ByteWriter& output) {
   output.AppendUint32(count);
   BitWriter bits(output.Reserve(count * kMaxGapBytes));
   GapCoder gaps;
-  for (size_t index = 0; index < count; ++index) gaps.WriteNext(get_number(index), bits);
+  uint64_t previous = 0;
+  for (size_t index = 0; index < count; ++index) {
+    const uint64_t number = get_number(index);
+    // The order of cached items comes from a snapshot, which may be malformed.
+    RequireValid(number >= previous, kIngestSubject, "order of a sequence");
+    gaps.WriteNext(number, bits);
+    previous = number;
+  }
   output.Commit(bits.GetEnd());
 }
 
