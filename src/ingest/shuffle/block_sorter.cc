@@ -119,6 +119,8 @@ ItemPositions LocateItems(const SegmentItems& items, const SegmentRoutes& routes
     throw Error(ErrorCode::kInvalidArgument,
                 "{} items stop at one segment, which is too many; add workers", offsets.back());
   }
+  // A malformed snapshot may have pairs of an index that no bucket lists.
+  std::fill_n(result.positions.data(), items.GetIndexLimit(), static_cast<uint32_t>(no_position));
   RunParallelFor(executor, routes.stops.size(), [&](size_t bucket) {
     const std::span<const uint32_t> indices = items.GetBucket(bucket);
     RequireValid(routes.stops[bucket].size() == indices.size(), kIngestSubject, "stop count");

@@ -102,6 +102,8 @@ SortedIdTable::SortedIdTable(std::vector<Buffer> chunks, uint32_t index_limit, u
     if (text_bytes > 0) has_text = true;
   });
   has_text_ = has_text;
+  RequireValid(std::is_sorted(hash_prefixes_.data(), hash_prefixes_.data() + offsets.back()),
+               kChunkSubject, "order");
 }
 
 // Hashes are uniform, so each interpolation reduces the error to about its square root.
