@@ -4,6 +4,9 @@
 LOG is a directory of `dsgd generate --days` or a `synthetic:` event log, with 27 + --nights days
 from 2027-01-01. The first night has no earlier version and no cached input. The script starts a
 local cluster in --directory, unless --running says that the directory describes a running one.
+
+With --user-groups, each night's version is also scored on the following day, which LOG must have.
+Releases hold out different pairs, so only these metrics compare them.
 """
 
 from __future__ import annotations
@@ -11,11 +14,15 @@ from __future__ import annotations
 import argparse
 import contextlib
 import datetime
+import os
 import shlex
+import sys
+import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
-from dsgd_cli import Cluster, start_cluster
+from dsgd_cli import Cluster, run_json, start_cluster
 from submit_jobs import describe_job
 
 FIRST_DAY = datetime.date(2027, 1, 1)
@@ -36,12 +43,60 @@ def create_night_arguments(log: str, model: str, night_index: int) -> list[objec
     return [*job, "--keep-versions", "2", *create_window_options(night_index)]
 
 
-def run_nights(cluster: Cluster, log: str, night_count: int, options: list[str]) -> None:
+def read_host_cpu_seconds() -> tuple[float, float]:
+    """Return the busy and the stolen seconds of all CPUs since the host started."""
+    user, nice, system, _, _, irq, softirq, steal = (
+        int(ticks) / os.sysconf("SC_CLK_TCK")
+        for ticks in Path("/proc/stat").read_text().split()[1:9]
+    )
+    return user + nice + system + irq + softirq, steal
+
+
+def evaluate_next_day(
+    cluster: Cluster, model: str, night_index: int, arguments: argparse.Namespace
+) -> Any:
+    since = FIRST_DAY + datetime.timedelta(days=night_index)
+    next_day = since + datetime.timedelta(days=WINDOW_DAY_COUNT)
+    with tempfile.TemporaryDirectory() as directory:
+        cluster.run_json("model", "export", model, "--output", f"{directory}/model")
+        return run_json(
+            *(arguments.evaluator or cluster.dsgd, "evaluate", f"{directory}/model"),
+            *("--test", arguments.log, "--train", arguments.log, "--time-column", "day"),
+            *("--since", since, "--until", next_day + datetime.timedelta(days=1)),
+            *("--validation-after", next_day, "--user-groups", arguments.user_groups),
+            *("--top-k", 10, "--sample-users", 500_000),
+        )
+
+
+def describe_metrics(metrics: Any) -> str:
+    def format_ndcg(*slices: Any) -> str:
+        return " ".join(f"{entry['validation']['ndcg_at_10']:.4f}" for entry in slices)
+
+    errors = [group["standard_error"] for group in metrics["groups"]]
+    return (
+        f"NDCG@10 {metrics['ndcg_at_10']:.5f} on {metrics['ranked_user_count']} users, "
+        f"recent chart {metrics['recent_popularity']['ndcg_at_10']:.5f}; "
+        f"light users {format_ndcg(metrics['light_users'])}; "
+        f"new items {format_ndcg(metrics['new_items'])}; "
+        f"markets {format_ndcg(*metrics['groups'])}; "
+        f"standard errors {min(errors):.4f} to {max(errors):.4f}"
+    )
+
+
+def run_nights(cluster: Cluster, arguments: argparse.Namespace) -> None:
     model = f"benchmark-{time.time_ns()}"
-    for night_index in range(night_count):
-        job = create_night_arguments(log, model, night_index)
-        status = cluster.run_json("submit", *job, "--wait", "--progress", "none", *options)
-        print(f"night {night_index + 1}: {describe_job(status)}", flush=True)
+    options = ["--wait", "--progress", "none", *shlex.split(arguments.job_options)]
+    for night_index in range(arguments.nights):
+        job = create_night_arguments(arguments.log, model, night_index)
+        start_busy, start_steal = read_host_cpu_seconds()
+        status = cluster.run_json("submit", *job, *options)
+        busy, steal = read_host_cpu_seconds()
+        print(f"night {night_index + 1}: {describe_job(status)}")
+        print(f"  this host: {busy - start_busy:.0f} CPU s, {steal - start_steal:.0f} s of steal")
+        if arguments.user_groups:
+            metrics = evaluate_next_day(cluster, model, night_index, arguments)
+            print(f"  next day: {describe_metrics(metrics)}")
+        sys.stdout.flush()
     cluster.run_json("model", "delete", model, "--all")
 
 
@@ -54,6 +109,8 @@ def main() -> None:
     parser.add_argument("--cluster-options", default="--workers 8", help="of `dsgd cluster start`")
     parser.add_argument("--job-options", default="", help="further options of `dsgd submit`")
     parser.add_argument("--nights", type=int, default=3)
+    parser.add_argument("--user-groups", metavar="INPUT", help="the markets of LOG's users")
+    parser.add_argument("--evaluator", type=Path, help="the dsgd that scores (default: --dsgd)")
     arguments = parser.parse_args()
     dsgd, directory = arguments.dsgd, arguments.directory
     with (
@@ -61,7 +118,7 @@ def main() -> None:
         if arguments.running
         else start_cluster(dsgd, directory, *shlex.split(arguments.cluster_options))
     ) as cluster:
-        run_nights(cluster, arguments.log, arguments.nights, shlex.split(arguments.job_options))
+        run_nights(cluster, arguments)
 
 
 if __name__ == "__main__":
