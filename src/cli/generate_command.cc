@@ -94,29 +94,38 @@ void AddGenerateCommand(CLI::App& app) {
     std::ranges::replace(flag, '_', '-');
     return command.add_option(flag, arguments->parameters[key], help)->type_name(type);
   };
-  add_parameter("ratings", "N", "Number of training pairs; with --days, of plays in 28 days");
+  add_parameter("ratings", "N",
+                "Number of training pairs, up to 10^12; with --days, of plays in 28 days");
   command.add_option("--output", arguments->output_directory, "Directory or s3:// prefix")
       ->type_name("DIR")
       ->required();
-  add_parameter("kind", "ratings|plays", "Kind of values (default: ratings)");
+  add_parameter("kind", "ratings|plays",
+                "Kind of values; both have the same pairs (default: ratings)");
   command.add_option("--format", arguments->format, "File format")
       ->check(CLI::IsMember({"parquet", "csv"}))
       ->capture_default_str();
   command
       .add_option("--repeats", arguments->events.repeat_count,
-                  "Write an event log in time order, with each pair once on each of N days")
+                  "Write an event log in time order, with each pair once on each of N days from "
+                  "2024-01-01, in the column time")
       ->check(CLI::Range(1, 10'000))
       ->type_name("N");
   command.add_flag("--text-ids", arguments->events.has_text_ids,
                    "Write user ids of 36 bytes and item ids of 22 bytes");
   add_parameter("seed", "S", "Random seed (default: 0)");
-  command.add_option("--shard", arguments->shard, "Write only part I (0-based) of N")
+  command
+      .add_option("--shard", arguments->shard,
+                  "Write only part I (0-based) of N; parts may be written concurrently, and again")
       ->type_name("I/N");
   AddThreadsOption(command, arguments->thread_count);
   add_parameter("test_ratings", "N", "Approximate limit on test rows (default: 1000000)");
-  add_parameter("ratings_per_user", "N", "Mean ratings per user (default: 62)");
-  add_parameter("ratings_per_item", "N", "Mean ratings per item (default: 417)");
-  add_parameter("noise", "X", "Standard deviation of the noise in ratings (default: 0.5)");
+  add_parameter("ratings_per_user", "N",
+                "Mean ratings per user (default: 62, or fewer below 86,000 ratings)");
+  add_parameter("ratings_per_item", "N",
+                "Mean ratings per item (default: 417, or fewer below 86,000 ratings)");
+  add_parameter("noise", "X",
+                "Standard deviation of the noise in ratings, and so the lowest possible test RMSE "
+                "(default: 0.5)");
   add_parameter("hit_share", "X", "Share of the rows that one extra item takes (default: 0)");
   add_parameter(
       "shape", "clusters|spectrum",
@@ -130,7 +139,8 @@ void AddGenerateCommand(CLI::App& app) {
   add_parameter("items", "N",
                 "Approximate items in 28 days of the event log (default: users / 7.5)");
   add_parameter("plays_per_day", "X", "Mean plays per user and day of the event log (default: 6)");
-  add_parameter("markets", "N", "Markets of the event log (default: 16)");
+  add_parameter("markets", "N",
+                "Markets of the event log, up to 256 of very unequal size (default: 16)");
 }
 
 }  // namespace dsgd

@@ -114,7 +114,8 @@ CLI::Option* AddRequestField(CLI::App& command, const std::string& name, const s
 void AddDryRunOptions(CLI::App& command, SubmitArguments& arguments) {
   CLI::App& group = *command.add_option_group("Estimate");
   CLI::Option* dry_run = group.add_flag("--dry-run", arguments.is_dry_run,
-                                        "Estimate memory, traffic and time; submit nothing");
+                                        "Estimate memory, traffic and time from up to 20M rows, "
+                                        "which this process reads; submit nothing");
   DryRunAssumptions& assumptions = arguments.assumptions;
   group.add_option("--expected-pairs", assumptions.pair_count, "Default: estimated from a sample")
       ->needs(dry_run);
@@ -163,9 +164,11 @@ void AddSubmitCommand(CLI::App& app) {
                            request)
       ->check(CLI::Range(-kMaxPriority, kMaxPriority));
   AddRequestField<double>(job, "--deadline", "/deadline_seconds",
-                          "Fail the job this many seconds after submission", request);
+                          "Fail the job this many seconds after submission (default: 86400)",
+                          request);
   AddRequestField<double>(job, "--checkpoint-interval", "/checkpoint_interval_seconds",
-                          "Seconds between disk checkpoints", request);
+                          "Seconds between disk checkpoints, which pause training (default: 300)",
+                          request);
   job.add_flag_callback(
       "--force-ingest", [&request] { request["force_ingest"] = true; },
       "Read the whole input, even the partitions or segments that the workers have cached");
@@ -277,7 +280,11 @@ void AddJobCommands(CLI::App& app) {
                                  BindArguments(ShowFinalStatus, format));
   AddProgressOption(wait, *format);
   AddJobCommand(group, "cancel", "Fail a queued, suspended or running job", CancelJob);
-  AddJobCommand(group, "ledger", "Show what each committed epoch trained", ShowLedger);
+  AddJobCommand(group, "ledger", "Show what each committed epoch trained", ShowLedger)
+      .footer(
+          "--json adds each stripe's owners and digest, and the passes of a core start under "
+          "`initialization`. In an item epoch with visits, a stripe's counts are those of the "
+          "column with its index, and `visits` lists the trainers of its `parts`.");
 }
 
 }  // namespace dsgd

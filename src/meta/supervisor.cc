@@ -76,8 +76,8 @@ std::string DescribeWait(const std::vector<MetaNodeAddress>& nodes, const NodeRe
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (!IsReachable(reports[index])) absent_names.push_back(nodes[index].name);
   }
-  return fmt::format("waiting: {} (absent: [{}]; docs/manual.md describes forced recovery)", reason,
-                     fmt::join(absent_names, ", "));
+  return fmt::format("waiting: {} (absent: [{}]; see docs/troubleshooting.md#forced-recovery)",
+                     reason, fmt::join(absent_names, ", "));
 }
 
 }  // namespace

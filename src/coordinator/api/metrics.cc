@@ -68,8 +68,9 @@ void AddModelMetrics(Registry& registry, const Json& models) {
         std::ranges::any_of(ListPublications(model),
                             [](const PublicationView& view) { return view.error.has_value(); });
     AddGauge(registry, "model_publication_failed",
-             "1 if a publication of the model has failed and is not repaired.", labels,
-             has_failure ? 1 : 0);
+             "1 if a publication of the model has failed, until its version is deleted or its "
+             "location gets that version or a later one.",
+             labels, has_failure ? 1 : 0);
   }
 }
 
@@ -118,8 +119,9 @@ void AddJobMetrics(Registry& registry, const JobView& job) {
     AddGauge(registry, "worker_waiting_seconds", "Idle time of the worker's average thread.",
              worker_labels, worker.waiting_seconds);
     AddGauge(registry, "worker_is_slow",
-             "1 if the job gives the worker no new work after a slowdown.", worker_labels,
-             job.IsStraggler(worker) ? 1 : 0);
+             "1 if the job gives the worker no new work after a slowdown; 0 while too few other "
+             "workers remain.",
+             worker_labels, job.IsStraggler(worker) ? 1 : 0);
   }
 }
 

@@ -1,4 +1,13 @@
 // Reads ratings from CSV and Parquet files. Errors in their content are kInvalidInput.
+//
+// To add a format:
+// 1. Write its reader as parquet_reader.cc does, and declare it here. One function estimates rows
+//    per byte, one passes the file's columns to SelectColumns, and one gives the rows of a byte
+//    range to a RowCollector, which validates them. Each row must belong to exactly one range,
+//    however the file is divided.
+// 2. Add it to FileFormat in input_file.h, and to the functions that detect, plan, sample and read
+//    a file by its format. Listing, S3, change detection and ArrowLibrary need no change.
+// 3. Test it in tests/unit/io/ with ReadRows and ReadRanges.
 #pragma once
 
 #include "io/footer_cache.h"
