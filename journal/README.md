@@ -20,3 +20,15 @@ The record of why dsgd is as it is: each decision with its options, numbers, fai
 | Between the nights | [Refresh](design/refresh.md), [the items of a group](design/group-items.md), [deleting users](design/excluded-users.md), [top-k](design/top-k.md) | |
 | Clients and operation | [Times of commands](measurements/command-times.md), [the status page](design/status-page.md) | [clients](bugs/clients), [operations](bugs/operations) |
 | Speed | [Against 0.5.0](measurements/against-release-0.5.0.md), [The new epochs](measurements/epochs-on-machines.md), [separate machines](measurements/scale.md), [a cluster's epoch](measurements/cluster-epoch.md), [build time](measurements/build-time.md), [CI](measurements/ci-time.md) | |
+
+| Area | Further entries |
+|---|---|
+| Input | [Layouts](design/input-layout.md), [planning](design/input-planning.md), [splits](design/input-splits.md), [times](design/time-formats.md), [Delta and Iceberg](design/table-snapshots.md), [S3 faults](design/tables-and-s3.md), [dislikes](design/signals.md), [the half-life](design/half-life.md), [synthetic data](design/synthetic-data.md), [the event log](design/synthetic-event-log.md) |
+| Ingest | [The shuffle](design/ingest-shuffle.md), [on a cluster](design/ingest-cluster.md), [event logs](design/ingest-events.md), [spilling](design/ingest-spill.md), [item ids](design/item-id-exchange.md), [the partitioner](design/partitioner.md), [packed ratings](design/packed-ratings.md), [stored segments](design/stored-segments.md) |
+| Model | [The objective for plays](design/plays-objective.md), [sparse users](design/sparse-users.md), [steps](design/step-schedule.md), [penalties](design/ratings-penalties.md), [outliers](design/outliers.md), [the core start](design/core-start.md), [its epochs](design/epochs-after-core.md), [warm starts](design/warm-start.md), [refit](design/refit.md) |
+| Kernels and rows | [The first kernel](design/kernel.md), [large stripes](design/solver-kernel.md), [block order](design/block-scheduling.md), [the row format](design/row-format.md), [compact rows](design/compact-rows.md) |
+| Training on a cluster | [Passes and attempts](design/passes-and-attempts.md), [standbys](design/recovery.md), [packets](design/ring-packets.md), [the transport](design/transport.md), [failure detection](design/failure-detection.md), [dead workers](design/dead-workers.md), [stragglers](design/stragglers.md), [unequal segments](design/unequal-segments.md), [shared hosts](design/shared-hosts.md) |
+| Storage and output | [Blobs](design/blob-storage.md), [Parquet export](design/model-export.md), [published top-k](design/published-top-k.md), [evaluation](design/evaluate-id-lookup.md) |
+| Metadata | [The supervisor](design/etcd-supervisor.md), [elections](design/leader-election.md), [an unreachable leader](design/leader-unreachable-by-clients.md) |
+| Measurements | [The largest night](measurements/where-the-time-goes.md), [its passes](measurements/passes-of-a-night.md), [scaling](measurements/cluster-scaling.md), [small jobs](measurements/small-jobs.md), [memory](measurements/memory.md), [the leader's load](measurements/leader-load.md), [repairs](measurements/repair-cost.md), [the promises](measurements/promise-check.md), [Spark ALS](measurements/spark-comparison.md) |
+| Releases | [The baseline](measurements/baseline.md), [0.2.0](measurements/release-0.2.0-figures.md), [0.3.0](measurements/release-0.3.0-quality.md), [0.4.0](measurements/release-0.4.0-figures.md), [0.5.0](measurements/release-0.5.0-figures.md) |

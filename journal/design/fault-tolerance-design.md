@@ -28,7 +28,7 @@ writes its manifest and ends the job. The leader confirms its term with etcd bef
 verify each shard's digest, and an export appears by a rename. See [storage](storage-design.md).
 
 **Limit.** If all three copies of a shard are lost before the repair, reading that version is an error.
-A forced recovery that loses a write may reuse a version number.
+Since release 0.6.0 it is first [restored from its publication](version-restoration.md), and no forced recovery [reuses a number](catalog-lifecycle.md).
 
 ### P3: every block once
 

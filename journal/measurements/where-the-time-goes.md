@@ -96,9 +96,9 @@ From the first run's phases, a night whose caches stay in place takes about 250 
 2. **Bytes.** Every worker receives nearly all item rows in each user epoch, and a third of them at thrice the width in each item epoch: 17 GB in five epochs, and 3.3 GB of copies. The median worker received 120 to 210 MB/s.
 3. **The cache follows the ring's order.** A new plan of speeds, or one lost disk, costs more than the whole target.
 
-## The brief's size, and steady nights
+## 25B pairs, and steady nights
 
-**Questions.** How long do the brief's 25B pairs take on 40 machines, where release 0.5.0 took 887 s? What does a night cost once the plan of speeds has settled, and with faults? An eighth of the log on 16 machines answers the second.
+**Questions.** How long do 25B pairs take on 40 machines, where release 0.5.0 took 887 s? What does a night cost once the plan of speeds has settled, and with faults? An eighth of the log on 16 machines answers the second.
 
 Commit 840c6aa0, one run each. The 40 machines included processors without AVX-512, and are not those of the run of 0.5.0.
 
