@@ -115,7 +115,6 @@ class BlobDirectory::State {
     if (std::exchange(cluster_size_, size) != size) UpdatePlacement();
   }
 
-  bool HasAllInventories() const { return references_.IsSettled() && collector_.IsComplete(); }
   bool AreReferencesLocated() const {
     return is_membership_settled_ && collector_.AreQueriesAnswered();
   }
@@ -177,7 +176,7 @@ class BlobDirectory::State {
     if (!references_.IsSettled() && collector_.IsComplete() && deferral_count_ == 0)
       references_.Settle();
     if (collector_.AreQueriesAnswered()) repair_.OrderDueJobReplications();
-    if (!HasAllInventories()) return;
+    if (!references_.IsSettled() || !collector_.IsComplete()) return;
     repair_.OrderDueVersionReplications();
     deletion_.StartDueDeletions();
   }
@@ -304,7 +303,9 @@ void BlobDirectory::SetClusterSize(ClusterSize size) { state_->SetClusterSize(si
 
 bool BlobDirectory::IsSettled() const { return state_->GetReferences().IsSettled(); }
 
-bool BlobDirectory::HasAllInventories() const { return state_->HasAllInventories(); }
+bool BlobDirectory::HasInventory(const std::string& node_name) const {
+  return state_->GetIndex().GetInventory(node_name).is_complete;
+}
 
 bool BlobDirectory::AreReferencesLocated() const { return state_->AreReferencesLocated(); }
 
@@ -323,8 +324,7 @@ bool BlobDirectory::IsRepairing(NodeRole role) const {
 }
 
 bool BlobDirectory::IsHandingOver(const std::string& node_name) const {
-  return !IsSettled() || state_->GetIndex().HasQueuedReviews() ||
-         !state_->GetIndex().GetInventory(node_name).is_complete ||
+  return !IsSettled() || state_->GetIndex().HasQueuedReviews() || !HasInventory(node_name) ||
          state_->GetRepair().IsHandingOver(node_name);
 }
 

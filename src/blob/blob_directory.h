@@ -84,8 +84,8 @@ class BlobDirectory {
 
   // Whether the nodes that were running when the term began have reported their copies.
   bool IsSettled() const;
-  // The same, and so has every live node.
-  bool HasAllInventories() const;
+  // Whether the node has reported all of its copies in its current session.
+  bool HasInventory(const std::string& node_name) const;
   // As IsSettled, but only for the blobs of AddReference. That takes one round trip.
   bool AreReferencesLocated() const;
 

@@ -345,6 +345,29 @@ TEST_F(RestorationTest, TheGateUsesTrainedPairsThatReturnSoon) {
   EXPECT_EQ(GetClusterWarnings(), "[]");
 }
 
+TEST_F(RestorationTest, ARestoredVersionKeepsTrainedPairsUntilEveryDiskIsListed) {
+  const std::vector<std::string>& names = cluster_.cluster.worker_names;
+  const auto images = EraseTrainedPairs();
+  const auto holder = std::ranges::find_if(names, [&](const std::string& name) {
+    return images.at(name).size() > cluster_.cluster.nodes.at(name).disk.GetDurableImage().size();
+  });
+  ASSERT_NE(holder, names.end());
+  EraseWorkers();
+  cluster_.StopWorker(*holder);
+  ExpectRestoredVersion();
+
+  SimulatedDisk& disk = cluster_.cluster.nodes.at(*holder).disk;
+  disk.RestoreImage(images.at(*holder));
+  disk.SetFailsListing(true);
+  cluster_.StartWorker(*holder);
+  cluster_.simulator.RunFor(5s);
+  disk.SetFailsListing(false);
+  cluster_.simulator.RunFor(5s);
+  const std::string id = SubmitJob("m", /*is_warm_start=*/true);
+  WaitForJob(id);
+  EXPECT_EQ(GetRegressionOutcome(id), "passed");
+}
+
 TEST_F(RestorationTest, AJobThatHasYieldedStartsFromTheVersionThatIsThenTheNewest) {
   WaitForJob(SubmitJob("m", /*is_warm_start=*/true));  // Version 2 has no publication.
   EraseWorkers();

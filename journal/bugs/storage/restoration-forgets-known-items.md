@@ -12,4 +12,7 @@ skips `regression` with a warning: it committed a model that it had refused befo
 | Keep the digests | After a real loss, `under_replicated` stays above 0, and the next gated job waits a minute |
 | **Keep them while a worker is absent, and forget them once each has reported its blobs or been removed** | The same costs, until the absent workers' records expire or are removed |
 
-**Test.** `test_a_version_keeps_its_known_items_if_their_holders_return_late`.
+**The first fix left a window**, which its own test hit once in CI. It asked whether any inventory was partly reported, and a worker that has a session but is still listing its disk has reported no part.
+The version then forgot blobs that were about to be reported. Now the workers that have reported a whole inventory are counted, so silence is never evidence of a loss.
+
+**Tests.** `test_a_version_keeps_its_known_items_if_their_holders_return_late` and `ARestoredVersionKeepsTrainedPairsUntilEveryDiskIsListed`.

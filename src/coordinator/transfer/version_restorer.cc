@@ -52,12 +52,11 @@ void VersionRestorer::DetectLosses(size_t known_worker_count) {
   std::erase_if(losses_, [this](const auto& entry) {
     return versions_.FindPinnedVersion(entry.first.first, entry.first.second) == nullptr;
   });
-  const size_t live_worker_count =
-      std::ranges::count_if(std::views::values(membership_.GetNodes()), [](const NodeRecord& node) {
-        return node.is_live && node.identity.role == NodeRole::kWorker;
+  const size_t reported_worker_count = std::ranges::count_if(
+      std::views::values(membership_.GetNodes()), [this](const NodeRecord& node) {
+        return node.identity.role == NodeRole::kWorker && blobs_.HasInventory(node.identity.name);
       });
-  const bool are_losses_final =
-      live_worker_count >= known_worker_count && blobs_.HasAllInventories();
+  const bool are_losses_final = reported_worker_count >= known_worker_count;
   size_t shard_count = 0;
   for (size_t count = 0; count < versions.size() && shard_count < kMaxExaminedShardCount; ++count) {
     const ModelVersion& version = *versions[next_examined_index_++ % versions.size()];

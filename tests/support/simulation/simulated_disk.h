@@ -65,6 +65,7 @@ class SimulatedDisk : public Disk {
   }
 
   std::vector<FileEntry> ListFiles() override {
+    if (fails_listing_) throw Error(ErrorCode::kIo, "cannot list the files");
     std::vector<FileEntry> entries;
     entries.reserve(files_.size());
     for (const auto& [name, file] : files_) entries.push_back({name, file->content.size()});
@@ -127,6 +128,7 @@ class SimulatedDisk : public Disk {
   void SetCapacity(uint64_t byte_count) { capacity_bytes_ = byte_count; }
   void SetFull(bool is_full) { is_full_ = is_full; }
   void SetFailsReads(bool fails_reads) { fails_reads_ = fails_reads; }
+  void SetFailsListing(bool fails_listing) { fails_listing_ = fails_listing; }
   // A planted bug: syncs succeed without making anything durable.
   void SetIgnoresSync(bool ignores_sync) { ignores_sync_ = ignores_sync; }
 
@@ -148,6 +150,7 @@ class SimulatedDisk : public Disk {
   uint64_t capacity_bytes_ = UINT64_MAX;
   bool is_full_ = false;
   bool fails_reads_ = false;
+  bool fails_listing_ = false;
   bool ignores_sync_ = false;
 };
 
