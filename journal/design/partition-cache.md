@@ -32,8 +32,9 @@ weighs the rows, and encodes the next snapshot, in one pass over each user.
 - **Storage.** A snapshot is an entry of the [segment store](stored-segments.md), under its job's dataset. It is written after ingest and
   before the segments, evicted after them, and replaces the previous one when its job has succeeded. It is then read into the page cache, which
   direct writes bypass, so the next job does not wait for the disk if the memory has stayed free.
-- **Speeds.** Ranges follow the [workers' speeds](unequal-segments.md), and so does their order, so a new plan moves nearly every snapshot and shard: about 35 s, calculated. Among 128 shared hosts, some share is off
-  by 15% every night. So a job that reused partitions replans only once the earlier jobs' speeds would have saved 0.3 of a night's training in the later ones. Noise gives no such saving. The threshold is not tuned.
+- **Speeds.** Ranges follow the [workers' speeds](unequal-segments.md), and so does their order, so a new plan moves nearly every snapshot and shard: 160 s on 128 machines, or 0.6 of a night's training (we had calculated 35 s). Among 128 shared hosts, some share is off
+  by 15% every night. So once a job has cached partitions, the plan changes only when the earlier jobs' speeds would have saved that much in the later ones. Noise gives no such saving, and short jobs count little.
+  At first only a job that had *reused* partitions waited for this. The cold job, and any small job between two nights, therefore replanned at once and moved every snapshot.
 
 ## Options that were not built
 

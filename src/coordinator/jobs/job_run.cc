@@ -544,9 +544,10 @@ class JobRun::State {
   void Finish(JobRunResult result) {
     if (AwaitsShard()) result.shard_missing_since = attempt_->controller.GetShardOutageStart();
     if (std::exchange(is_finished_, true)) return;
-    CommitInBatches(context_.store, context_.speeds.RecordJob(context_.membership.GetNodes(),
-                                                              monitor_.GetTrainingTotals(),
-                                                              state_.reused_partition_count() > 0));
+    const bool has_cached_partitions = state_.dataset().partition_count() > 0;
+    CommitInBatches(context_.store,
+                    context_.speeds.RecordJob(context_.membership.GetNodes(),
+                                              monitor_.GetTrainingTotals(), has_cached_partitions));
     context_.loop.Post(scope_.Bind(
         [on_finished = on_finished_, result = std::move(result)] { on_finished(result); }));
   }

@@ -19,7 +19,7 @@ constexpr double kSpeedTolerance = 1.25;
 constexpr double kMaxShareRatio = 1.15;  // Smaller changes of a worker's share are ignored.
 // Moving every worker's cached partitions and shards takes about this part of a large night's
 // training (journal/design/partition-cache.md).
-constexpr double kMoveCost = 0.3;
+constexpr double kMoveCost = 0.6;
 // A job cannot show what a worker that it left out would have gained.
 constexpr double kMinRegretPerJob = kMoveCost / 14;
 // A job in which a worker was busy for this long weighs as much as all earlier ones.
@@ -102,6 +102,7 @@ WorkerSpeeds::WorkerSpeeds(const KeyValueMap& snapshot) {
     record.at("factors").get_to(factors_);
     planned_factors_ = record.value("planned_factors", factors_);
     regret_ = record.value("regret", 0.0);
+    has_cache_ = record.value("has_cache", false);
   });
 }
 
@@ -128,7 +129,8 @@ bool WorkerSpeeds::ShouldReplan(const std::vector<const NodeRecord*>& workers) c
 // speed, so successive jobs approach equal busy times without a model of that part.
 std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeRecord>& nodes,
                                                const TrainingTotalsByWorker& totals,
-                                               bool has_reused_partitions) {
+                                               bool has_cached_partitions) {
+  has_cache_ |= has_cached_partitions;
   std::map<uint32_t, HostTotals> host_totals;
   for (const auto& [name, node] : nodes) {
     HostTotals& total = host_totals[node.identity.GetHostId()];
@@ -157,13 +159,10 @@ std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeR
                     speed);
   }
   // The factors are still those of the earlier jobs, so noise in this one favors neither plan.
-  if (const double ratio = ComputePeakTime(planned_factors_, workers, rates) /
-                           ComputePeakTime(factors_, workers, rates);
-      std::isfinite(ratio)) {
-    regret_ = std::max(0.0, regret_ + ratio - 1);
-  }
-  regret_ += kMinRegretPerJob;
+  const double peak_time_ratio =
+      ComputePeakTime(planned_factors_, workers, rates) / ComputePeakTime(factors_, workers, rates);
   const double median_rate = ComputeMedian(rates);
+  double job_weight = 0;
   for (size_t index = 0; index < workers.size(); ++index) {
     const std::string& name = workers[index]->identity.name;
     const HostTotals& total = host_totals.at(workers[index]->identity.GetHostId());
@@ -171,7 +170,11 @@ std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeR
     factors[name] = std::clamp(std::pow(GetFactor(factors_, name), 1 - weight) *
                                    std::pow(rates[index] / median_rate, weight),
                                kMinFactor, kMaxFactor);
+    job_weight = std::max(job_weight, weight);
   }
+  if (std::isfinite(peak_time_ratio))
+    regret_ = std::max(0.0, regret_ + job_weight * (peak_time_ratio - 1));
+  regret_ += job_weight * kMinRegretPerJob;
   factors_ = std::move(factors);
   for (const auto& [name, node] : nodes) {
     if (factors_.contains(name) && std::ranges::count(workers, &node) == 0 &&
@@ -183,13 +186,14 @@ std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeR
                 [&](const auto& entry) { return !factors_.contains(entry.first); });
   if (!ShouldReplan(workers)) {
     regret_ = 0;
-  } else if (!has_reused_partitions || regret_ >= kMoveCost) {
+  } else if (!has_cache_ || regret_ >= kMoveCost) {
     planned_factors_ = factors_;
     regret_ = 0;
   }
   return {{kSpeedsKey, EncodeRecord({{"factors", factors_},
                                      {"planned_factors", planned_factors_},
-                                     {"regret", regret_}})}};
+                                     {"regret", regret_},
+                                     {"has_cache", has_cache_}})}};
 }
 
 }  // namespace dsgd

@@ -30,7 +30,7 @@ class WorkerSpeeds {
   // are not in `nodes`. Returns the writes that preserve the result for later leaders.
   std::vector<MetaWrite> RecordJob(const std::map<std::string, NodeRecord>& nodes,
                                    const TrainingTotalsByWorker& totals,
-                                   bool has_reused_partitions);
+                                   bool has_cached_partitions);
 
  private:
   bool ShouldReplan(const std::vector<const NodeRecord*>& workers) const;
@@ -40,6 +40,7 @@ class WorkerSpeeds {
   std::map<std::string, double> planned_factors_;  // Those at the last step.
   // The time, in jobs, that the learned speeds would have saved since then.
   double regret_ = 0;
+  bool has_cache_ = false;  // Some job has cached partitions, which a step would move.
 };
 
 }  // namespace dsgd

@@ -38,7 +38,7 @@ class RingOrderTest : public testing::Test {
   // Worker i trains block_counts[i] blocks, or is a spare if that is 0. The leader changes
   // afterwards.
   void RunJob(double busy_seconds, const std::vector<double>& block_counts,
-              bool has_reused_partitions = false) {
+              bool has_cached_partitions = false) {
     std::map<std::string, NodeRecord> nodes;
     TrainingTotalsByWorker totals;
     for (const double block_count : block_counts) {
@@ -46,7 +46,7 @@ class RingOrderTest : public testing::Test {
       nodes[record.identity.name] = record;
       if (block_count > 0) totals[record.identity.name] = {busy_seconds, block_count};
     }
-    const MetaWrite write = speeds_.RecordJob(nodes, totals, has_reused_partitions).at(0);
+    const MetaWrite write = speeds_.RecordJob(nodes, totals, has_cached_partitions).at(0);
     speeds_ = WorkerSpeeds({{write.key, write.value.value_or("")}});
   }
 
@@ -107,11 +107,20 @@ TEST_F(RingOrderTest, JobsWithCachedPartitionsFollowOnlyALastingChangeOfSpeed) {
   for (int night = 0; night < 8; ++night) {
     std::vector<double> block_counts(4, 1000);
     block_counts[night % 4] = 600;
-    RunJob(10'000, block_counts, /*has_reused_partitions=*/true);
+    RunJob(10'000, block_counts, /*has_cached_partitions=*/true);
     EXPECT_THAT(DescribeRing(), ElementsAre("0:100", "1:100", "2:100", "3:100"));
   }
   for (int night = 0; night < 2; ++night)
-    RunJob(10'000, {1000, 500, 1000, 1000}, /*has_reused_partitions=*/true);
+    RunJob(10'000, {1000, 500, 1000, 1000}, /*has_cached_partitions=*/true);
+  EXPECT_THAT(DescribeRing(), ElementsAre("0:100", "2:100", "3:100", "1:50"));
+}
+
+TEST_F(RingOrderTest, ShortJobsBetweenTwoNightsDoNotMoveTheCachedPartitions) {
+  for (int count = 0; count < 4; ++count) AddWorker(1, 10);
+  RunJob(10'000, {1000, 500, 1000, 1000}, /*has_cached_partitions=*/true);
+  for (int job = 0; job < 20; ++job) RunJob(0.1, {1000, 500, 1000, 1000});
+  EXPECT_THAT(DescribeRing(), ElementsAre("0:100", "1:100", "2:100", "3:100"));
+  RunJob(10'000, {1000, 500, 1000, 1000});
   EXPECT_THAT(DescribeRing(), ElementsAre("0:100", "2:100", "3:100", "1:50"));
 }
 
