@@ -112,3 +112,8 @@ Commit 840c6aa0, one run each. The 40 machines included processors without AVX-5
 
 The faults came 5, 18 and 38 s after the first pass, so none hit ingest, where they [cost far more](../design/late-repairs.md). The repeated night also had all 28 days in its cache.
 Its 2% are within the difference between the two nights without faults.
+
+## Release 0.6.0 at a worker's full share
+
+**Questions.** With the target's users per worker, do the caches now stay in place after the cold job, on disks of 24 GB? What does a night cost if one of its two crashes falls into ingest?
+Eight workers need 150 GB of memory, which one machine lacks. The remaining machine time allows one run of a sixteenth, and none of the full size.
