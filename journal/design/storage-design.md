@@ -100,7 +100,7 @@ it connects to a leader, so one that was down deletes them when it returns.
 
 ## Records in etcd
 
-Each is a JSON object with `"format_version": 1`. A leader that finds another format version
+Each is a JSON object with `"format_version": 2`, or [1 up to release 0.5.0](../bugs/metadata/downgrade-deletes-candidates.md). A leader that finds an unknown format version
 changes nothing, and answers requests with an error that names the key. For the manifest of an older version, only the requests that need it fail.
 
 | Key | Content |

@@ -71,7 +71,10 @@ MetaWrite EncodePendingRollback(uint64_t rollback_time_ms, uint64_t term) {
 std::vector<MetaWrite> UpdateCatalogIdentity(KeyValueMap& snapshot, const CatalogStart& start) {
   CatalogIdentity identity = CatalogIdentity::Read(snapshot);
   const auto pending_rollback = snapshot.find(kRollbackPendingKey);
-  if (!identity.id.empty() && pending_rollback == snapshot.end()) return {};
+  if (!identity.id.empty() && pending_rollback == snapshot.end() &&
+      snapshot.at(kCatalogIdentityKey) == identity.Encode().value) {
+    return {};
+  }
   if (identity.id.empty()) identity.id = CreateCatalogId(snapshot, start);
   if (pending_rollback != snapshot.end() && pending_rollback->second == kUnprovenRecoveryValue) {
     identity.version_floor = std::max(identity.version_floor, start.time_ms);

@@ -53,6 +53,8 @@ struct CatalogStart {
 bool HasCatalog(const KeyValueMap& snapshot);
 
 // Gives the catalog in `snapshot` an identity if it has none, and records a pending rollback.
+// It also rewrites an identity of an earlier format. A leader reads that record first, so one of an
+// earlier release then refuses the catalog before it deletes blobs whose records it does not know.
 // Returns the writes that a leader commits before it starts its coordinator. Throws kConflict if
 // that would be a new catalog although this node has been part of one.
 std::vector<MetaWrite> UpdateCatalogIdentity(KeyValueMap& snapshot, const CatalogStart& start);

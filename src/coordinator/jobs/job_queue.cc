@@ -87,7 +87,7 @@ std::string JobQueue::Submit(const JobRequest& request, const std::optional<Erro
   QueuedJob job{.id = CreateUniqueId("job", sequence, context_.membership, context_.loop),
                 .sequence = sequence,
                 .request = request,
-                .request_digest = Digest::Compute(EncodeRecord(canonical_request.ToJson())).ToHex(),
+                .request_digest = ComputeRecordDigest(canonical_request.ToJson()),
                 .submitted_at_ms = context_.loop.GetUnixMilliseconds()};
   if (const std::optional<std::string> job_id = FindRepeatedRequest(job)) {
     transfers_.RetryTransfer(*job_id, request.overwrites);

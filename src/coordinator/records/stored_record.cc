@@ -4,18 +4,29 @@
 #include <span>
 
 #include "base/error.h"
+#include "base/hash.h"
 
 namespace dsgd {
 namespace {
 
-constexpr int kFormatVersion = 1;
+// Raise it when an earlier release would misread a record, or would overlook one that references
+// blobs. Version 2 only adds to version 1, which releases up to 0.5.0 wrote.
+constexpr int kFormatVersion = 2;
+
+std::string EncodeWithFormat(Json record, int format_version) {
+  record["format_version"] = format_version;
+  // An error message may quote bytes of an input file.
+  return record.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
 
 }  // namespace
 
 std::string EncodeRecord(Json record) {
-  record["format_version"] = kFormatVersion;
-  // An error message may quote bytes of an input file.
-  return record.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return EncodeWithFormat(std::move(record), kFormatVersion);
+}
+
+std::string ComputeRecordDigest(Json record) {
+  return Digest::Compute(EncodeWithFormat(std::move(record), 1)).ToHex();
 }
 
 void LoadRecords(const KeyValueMap& values, const std::string& prefix,
@@ -24,9 +35,11 @@ void LoadRecords(const KeyValueMap& values, const std::string& prefix,
        entry != values.end() && entry->first.starts_with(prefix); ++entry) {
     try {
       Json record = ParseJsonText(entry->second);
-      if (record.at("format_version") != kFormatVersion) {
-        throw Error(ErrorCode::kCorruption, "its format version is {}, and this release reads {}",
-                    record["format_version"].dump(), kFormatVersion);
+      if (const Json& version = record.at("format_version");
+          version != 1 && version != kFormatVersion) {
+        throw Error(ErrorCode::kCorruption,
+                    "its format version is {}, and this release reads up to {}", version.dump(),
+                    kFormatVersion);
       }
       record.erase("format_version");
       load(record);

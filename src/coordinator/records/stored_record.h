@@ -15,8 +15,12 @@ namespace dsgd {
 
 std::string EncodeRecord(Json record);
 
+// Returns a digest in hexadecimal that does not change with the format version, so it can be
+// stored.
+std::string ComputeRecordDigest(Json record);
+
 // Calls `load` for each record whose key starts with `prefix`. Throws kCorruption, naming the key,
-// if a record has another format version or `load` throws.
+// if a record has an unknown format version or `load` throws.
 void LoadRecords(const KeyValueMap& values, const std::string& prefix,
                  const std::function<void(const Json&)>& load);
 

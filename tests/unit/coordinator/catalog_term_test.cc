@@ -92,6 +92,19 @@ TEST_F(CatalogTermTest, AnUnusedCatalogOfAnEarlierReleaseNeedsNoCreation) {
   EXPECT_TRUE(opened_snapshot_);
 }
 
+// Release 0.5.0 reads only format 1. It would delete the shards of candidates and the trained
+// pairs.
+TEST_F(CatalogTermTest, AnUpgradeRaisesTheFormatOfTheIdentityAndKeepsItsFields) {
+  Json identity = {
+      {"format_version", 1}, {"catalog_id", "old"}, {"rollback_time_ms", 7}, {"term_offset", 9}};
+  etcd_.values[kCatalogIdentityKey] = identity.dump();
+  ElectLeader();
+  EXPECT_TRUE(opened_snapshot_);
+  identity.update({{"format_version", 2}, {"version_floor", 7}});
+  EXPECT_EQ(Json::parse(etcd_.values.at(kCatalogIdentityKey)), identity);
+  EXPECT_THAT(UpdateCatalogIdentity(etcd_.values, {}), testing::IsEmpty());
+}
+
 TEST_F(CatalogTermTest, NoTermOpensAPartlyRestoredCatalog) {
   ElectLeader();
   Create();

@@ -279,9 +279,9 @@ TEST_F(VersionCatalogTest, ARollbackNeedsDurableShards) {
 
 TEST_F(VersionCatalogTest, RefusesARecordOfAnotherFormatVersion) {
   CommitVersion("first");
-  cluster.etcd.values.lower_bound(kManifestPrefix)->second = R"({"format_version": 2})";
+  cluster.etcd.values.lower_bound(kManifestPrefix)->second = R"({"format_version": 3})";
   EXPECT_THAT([&] { cluster.ElectLeader("meta-1"); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("format version is 2")));
+              testing::ThrowsMessage<Error>(testing::HasSubstr("format version is 3")));
 }
 
 }  // namespace
