@@ -11,6 +11,7 @@ from fixtures.write_format_fixture import (
     RUNNING_JOB,
     SOURCE,
     make_job_arguments,
+    make_night_arguments,
     read_first_users,
 )
 from support.local_cluster import (
@@ -29,6 +30,7 @@ ARCHIVES = [
     "format-4",
     "format-4-core-start",
     "format-5",
+    "format-6",
 ]
 
 
@@ -168,3 +170,40 @@ def test_a_published_root_accepts_the_next_version(cluster, publication_root):
     cluster.run("submit", *make_job_arguments("plays", 8), *options)
     assert json.loads((publication_root / "latest.json").read_text())["version"] == 2
     assert sorted(path.parent.name for path in publication_root.glob("*/model.json")) == ["1", "2"]
+
+
+@pytest.fixture
+def candidate(expected):
+    """The stored candidate. Its archive also has the model `nightly` and a backup."""
+    if "candidate" not in expected:
+        pytest.skip("candidates, trained pairs and backups exist from format 6 on")
+    return expected["candidate"]
+
+
+def test_a_stored_candidate_is_promoted(candidate, cluster, tmp_path):
+    version = cluster.run_json("model", "promote", "refused", "--job", candidate["job_id"])
+    assert (version["version"], version["digest"]) == (1, candidate["digest"])
+    cluster.run("model", "export", "refused", "--output", tmp_path / "model")
+    assert json.loads((tmp_path / "model/model.json").read_text())["digest"] == version["digest"]
+
+
+@pytest.mark.usefixtures("candidate")
+def test_a_stored_night_keeps_its_trends_and_gates_the_next(cluster, stored_directory, tmp_path):
+    cluster.run("model", "export", "nightly", "--output", tmp_path / "model")
+    items = pq.read_table(tmp_path / "model/items.parquet")
+    assert "trend_scale" in items.column_names
+    assert items.equals(pq.read_table(stored_directory / "models/nightly/items.parquet"))
+    status = cluster.run_json("submit", *make_night_arguments(10))
+    outcomes = {check["name"]: check["outcome"] for check in status["checks"]}
+    assert (outcomes["lost_pairs"], outcomes["regression"]) == ("passed", "passed")
+
+
+@pytest.mark.usefixtures("candidate")
+def test_a_stored_backup_restores_the_catalog(stored_directory, expected, tmp_path):
+    def get_digests(models):
+        return {model["name"]: model["digest"] for model in models}
+
+    with LocalCluster(tmp_path / "cluster", 1, "--meta-nodes", 1) as cluster:
+        cluster.run("cluster", "restore", stored_directory / "backup.json")
+        models = cluster.run_json("model", "list")
+    assert get_digests(models) == get_digests(expected["backed_up_models"])
