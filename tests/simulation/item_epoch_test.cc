@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/proto.h"
 #include "simulation/script.h"
 #include "simulation/simulation.h"
 
@@ -104,6 +105,52 @@ TEST(ItemEpochTest, ALeaderThatLosesHoldersOfAColumnRepeatsNoFinishedBlock) {
         },
         UseSlowItemEpochs, /*seed_count=*/10);
   }
+}
+
+// The only worker fails when its new standbys have its snapshots, but none of the states that it
+// has sent after a cut.
+TEST(ItemEpochTest, ASnapshotHasTheStatesOfItsFinishedColumns) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        std::map<uint32_t, uint32_t> final_part_counts;  // By column.
+        bool has_finished_column = false;
+        auto on_visit = std::exchange(script.cluster.on_visit, nullptr);
+        script.cluster.on_visit = [&](const std::string& name, const VisitEvent& event) {
+          on_visit(name, event);
+          has_finished_column |= !event.is_visit && event.position == kGridSize &&
+                                 ++final_part_counts[event.part.column] == event.part.count;
+        };
+        script.WaitUntil([&] { return has_finished_column; }, "a finished column");
+        script.cluster.on_visit = std::move(on_visit);
+        script.RunFor(500ms);
+        const uint32_t pass = script.history.state.next_pass();
+
+        const std::string first_worker = script.cluster.worker_names.front();
+        auto& on_send = script.cluster.links.on_send;
+        on_send = [first_worker, on_send](const Address& sender, const Address& receiver,
+                                          Channel channel, Packet& packet) {
+          on_send(sender, receiver, channel, packet);
+          if (sender != first_worker || channel != Channel::kTraining) return;
+          auto message = ParseProto<proto::job::PeerMessage>(packet.header);
+          if (!message.has_visits()) return;
+          message.mutable_visits()->clear_states();
+          packet = {message.SerializeAsString(), {}};
+        };
+        script.faults.DelayLinks(first_worker, 1ms);  // P7 lets ratings move only after a fault.
+        script.faults.AddWorker();
+        script.faults.AddWorker();
+        script.WaitUntil([&] { return script.ListFewestReplicas().size() == 3; }, "two standbys");
+        ASSERT_EQ(script.history.state.next_pass(), pass);
+        script.faults.DestroyWorker(first_worker);
+        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
+      },
+      [](Scenario& scenario) {
+        UseSlowItemEpochs(scenario);
+        scenario.worker_count = scenario.thread_count = 1;
+        scenario.column_part_count = 2;
+        scenario.jobs[0].request.options.epochs = 2;
+      },
+      /*seed_count=*/3);
 }
 
 TEST(ItemEpochTest, TheLossOfARackLosesNoFinishedVisit) {

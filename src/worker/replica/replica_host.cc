@@ -20,6 +20,7 @@ ReplicaHost::ReplicaHost(ReplicaHostContext context,
   context_.replica.request_poll = scope_.Bind([this] { RequestPoll(); });
   context_.replica.get_peer_load = std::bind_front(&LoadTable::GetPeerLoad, &loads_);
   context_.replica.send_batch = [this](uint32_t node, PeerBatch batch) {
+    if (batch.message.has_snapshot()) visits_.AppendFinalStates(batch);
     // Not on Channel::kRepair, where a snapshot could wait behind ratings while parcels accumulate.
     Send(node, Channel::kTraining, std::move(batch));
   };
@@ -397,6 +398,7 @@ void ReplicaHost::InstallSnapshot(PeerBatch& batch) {
       (has_pass ? slot.min_snapshot_generation : placement_->generation())) {
     return;
   }
+  visits_.TakeFinalStates(batch);
   auto replica = std::make_unique<Replica>(context_.replica, slot.data, placement_);
   // The snapshot's pass is released, even if the coordinator failed before it told this worker.
   auto order = replica->InstallSnapshot(batch.message.snapshot(), std::move(batch.attachments));

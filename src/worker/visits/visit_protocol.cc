@@ -37,6 +37,14 @@ void VisitProtocol::SetPlacement(std::shared_ptr<const Placement> placement) {
   messages_.clear();
 }
 
+void VisitProtocol::AddFinalState(const proto::visit::PartState& message, Buffer packed) {
+  const uint32_t index = message.holders().part();
+  RequireValid(index < parts_.size() && message.position() == parameters_.grid.size, kSubject,
+               "final state");
+  if (parts_[index].state.position < message.position())
+    StoreState(index, DecodeState(index, message, std::move(packed)));
+}
+
 const proto::visit::ColumnInventory* VisitProtocol::GetInventory() {
   if (inventory_) return &*inventory_;
   if (!running_.empty()) return nullptr;
@@ -220,18 +228,39 @@ void VisitProtocol::SendWitnessCopies(uint32_t index) {
   }
 }
 
-proto::visit::PartState& VisitProtocol::SendState(uint32_t node, uint32_t index) {
-  Part& part = parts_[index];
-  const PartState& state = part.state;
-  VisitBatch& batch = messages_[node];
-  proto::visit::PartState& message = *batch.message.add_states();
-  DescribeHolders(index, *message.mutable_holders());
+proto::visit::PartState VisitProtocol::EncodeState(uint32_t index) const {
+  const PartState& state = parts_[index].state;
+  proto::visit::PartState message;
+  message.mutable_holders()->set_part(index);
   message.set_position(state.position);
   message.set_digest(state.digest);
   message.set_rating_count(state.rating_count);
   const std::vector<int32_t> ledger =
       EncodeColumnLedger(parameters_.grid, GetColumn(index), state.ledger);
   message.mutable_ledger()->Assign(ledger.begin(), ledger.end());
+  return message;
+}
+
+PartState VisitProtocol::DecodeState(uint32_t index, const proto::visit::PartState& message,
+                                     Buffer packed) const {
+  PartState state{message.position(), std::move(packed), message.digest(), message.rating_count(),
+                  DecodeColumnLedger(parameters_.grid, GetColumn(index),
+                                     planner_->GetPlacement().nodes_size(), message.ledger())};
+  RequireValid(
+      state.position == (state.ledger.empty() ? 0 : state.ledger.back().end_position) &&
+          std::ranges::count(state.ledger, parameters_.grid.size, &LedgerVisit::end_position) ==
+              state.position / parameters_.grid.size,
+      kSubject, "position");
+  return state;
+}
+
+proto::visit::PartState& VisitProtocol::SendState(uint32_t node, uint32_t index) {
+  Part& part = parts_[index];
+  const PartState& state = part.state;
+  VisitBatch& batch = messages_[node];
+  proto::visit::PartState& message = *batch.message.add_states();
+  message = EncodeState(index);
+  DescribeHolders(index, *message.mutable_holders());
   batch.attachments.push_back(GetHolderPosition(part.holders, node) < state.position ? state.packed
                                                                                      : Buffer());
   AddHolder(part.sent, {node, state.position});
@@ -260,14 +289,7 @@ void VisitProtocol::ReceiveState(uint32_t sender, const proto::visit::PartState&
                                  Buffer packed) {
   const uint32_t index = MergeHolders(message.holders());
   const Part& part = parts_[index];
-  PartState state{message.position(), std::move(packed), message.digest(), message.rating_count(),
-                  DecodeColumnLedger(parameters_.grid, GetColumn(index),
-                                     planner_->GetPlacement().nodes_size(), message.ledger())};
-  RequireValid(
-      state.position == (state.ledger.empty() ? 0 : state.ledger.back().end_position) &&
-          std::ranges::count(state.ledger, parameters_.grid.size, &LedgerVisit::end_position) ==
-              state.position / parameters_.grid.size,
-      kSubject, "position");
+  PartState state = DecodeState(index, message, std::move(packed));
   if (state.position > part.state.position && state.position >= part.finished_position) {
     RequireValid(!state.packed.empty() && !running_.contains(index), kSubject, "state");
     StoreState(index, std::move(state));

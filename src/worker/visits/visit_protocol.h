@@ -37,6 +37,9 @@ class VisitProtocol {
 
   // Stops starting visits until SetCut. This worker must be a participant of `placement`.
   void SetPlacement(std::shared_ptr<const Placement> placement);
+  // Keeps a state from a snapshot. Call it between SetPlacement and GetInventory. Throws
+  // kCorruption.
+  void AddFinalState(const proto::visit::PartState& message, Buffer packed);
   // Returns null while a visit of an earlier generation runs, and then one value per generation.
   const proto::visit::ColumnInventory* GetInventory();
   // Call it once per generation, after GetInventory has returned a value. Throws kCorruption.
@@ -60,6 +63,8 @@ class VisitProtocol {
 
   // Returns this worker's latest state of `part`, which is at position 0 if it has none.
   const PartState& GetState(uint32_t part) const { return parts_[part].state; }
+  // Returns that state without its holders and its rows.
+  proto::visit::PartState EncodeState(uint32_t index) const;
   // Returns the blocks that had started, as far as the participants knew, and that the cut lacks.
   uint64_t GetRepeatedBlockCount() const { return repeated_block_count_; }
   // Whether work could be lost if this worker left, although it is retiring.
@@ -106,6 +111,8 @@ class VisitProtocol {
   proto::visit::PartState& SendState(uint32_t node, uint32_t index);
   void SendWitnessCopies(uint32_t index);
   void MakeRoom(uint32_t block_count);
+  PartState DecodeState(uint32_t index, const proto::visit::PartState& message,
+                        Buffer packed) const;
   void ReceiveState(uint32_t sender, const proto::visit::PartState& message, Buffer packed);
   void StoreState(uint32_t index, PartState state);
   void DropState(uint32_t index);

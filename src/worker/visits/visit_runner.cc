@@ -1,9 +1,11 @@
 #include "worker/visits/visit_runner.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/buffer_concatenation.h"
+#include "base/validation.h"
 
 namespace dsgd {
 namespace {
@@ -51,12 +53,37 @@ void VisitRunner::ReceiveCut(proto::visit::ColumnInventory cut) {
   }
 }
 
+void VisitRunner::AppendFinalStates(PeerBatch& snapshot) const {
+  proto::job::Snapshot& message = *snapshot.message.mutable_snapshot();
+  if (!epoch_ || !message.progress().has_pass() || message.progress().pass() != epoch_->pass)
+    return;
+  for (const uint32_t column : epoch_->final_columns) {
+    if (epoch_->grid.GetSegment(column) != message.progress().segment()) continue;
+    for (ColumnPart part{column, 0, epoch_->part_count}; part.index < part.count; ++part.index) {
+      *message.add_final_states() = epoch_->protocol->EncodeState(part.GetId());
+      snapshot.attachments.push_back(epoch_->protocol->GetState(part.GetId()).packed);
+    }
+  }
+}
+
+void VisitRunner::TakeFinalStates(PeerBatch& snapshot) {
+  const proto::job::Snapshot& message = snapshot.message.snapshot();
+  RequireValid(std::cmp_less_equal(message.final_states_size(), snapshot.attachments.size()),
+               "the snapshot", "number of attachments");
+  for (const proto::visit::PartState& state : std::views::reverse(message.final_states())) {
+    snapshot_states_.push_back(
+        {message.progress().pass(), state, std::move(snapshot.attachments.back())});
+    snapshot.attachments.pop_back();
+  }
+}
+
 void VisitRunner::Poll(const std::shared_ptr<const Placement>& placement,
                        const std::optional<PassOrder>& order, const SegmentData* data,
                        std::span<Replica* const> replicas, bool has_lease) {
   if (placement != placement_) FollowPlacement(placement);
   const std::optional<uint32_t> pass = order ? std::optional(order->spec.index) : std::nullopt;
   if (epoch_ && epoch_->pass != pass) epoch_.reset();
+  std::erase_if(snapshot_states_, [&](const FinalState& state) { return state.pass != pass; });
   if (!epoch_ && order && order->spec.solved_side == Side::kItems && data != nullptr &&
       GetAuditFraction(context_, data->grid) && !active_segments_.empty()) {
     StartEpoch(*pass, data->grid, GetColumnPartCount(context_, *data));
@@ -95,9 +122,21 @@ void VisitRunner::FollowPlacement(const std::shared_ptr<const Placement>& placem
     active_segments_.push_back(segment);
     if (member->stage() == Member::IN_SYNC) in_sync_segments_.push_back(segment);
   }
+  if (active_segments_.empty()) {
+    epoch_.reset();
+    snapshot_states_.clear();
+  }
+  if (epoch_) StartGeneration();
+}
+
+void VisitRunner::StartGeneration() {
+  epoch_->protocol->SetPlacement(placement_);
   is_inventory_sent_ = false;
-  if (active_segments_.empty()) epoch_.reset();
-  if (epoch_) epoch_->protocol->SetPlacement(placement_);
+  std::erase_if(snapshot_states_, [this](const FinalState& state) {
+    if (state.pass != epoch_->pass) return false;
+    epoch_->protocol->AddFinalState(state.message, state.packed);
+    return true;
+  });
 }
 
 void VisitRunner::StartEpoch(uint32_t pass, const Grid& grid, uint32_t part_count) {
@@ -125,8 +164,7 @@ void VisitRunner::StartEpoch(uint32_t pass, const Grid& grid, uint32_t part_coun
                       .audit_fraction = GetAuditFraction(context_, grid).value_or(0),
                       .seed = context_.options.seed},
       on_stored);
-  epoch.protocol->SetPlacement(placement_);
-  is_inventory_sent_ = false;
+  StartGeneration();
 }
 
 void VisitRunner::ExchangeInventory() {

@@ -29,6 +29,13 @@ class VisitRunner {
   // Takes a message with `visits`, of any pass.
   void Receive(PeerBatch batch) { inbox_.push_back(std::move(batch)); }
   void ReceiveCut(proto::visit::ColumnInventory cut);
+  // A finished column replaces the rows that it started from, so a replica that has it must also
+  // hold its states (journal/bugs/training/joiner-has-column-without-state.md). The first method
+  // appends them to a snapshot. The second removes them from one, and keeps them for the inventory
+  // of the next generation, which is the first in which the new replica can be in sync. It throws
+  // kCorruption.
+  void AppendFinalStates(PeerBatch& snapshot) const;
+  void TakeFinalStates(PeerBatch& snapshot);
   void ResendReports() { is_inventory_sent_ = false; }
 
   // `order` is the newest pass, if any, and `data` is that of any segment, or null until the worker
@@ -54,8 +61,15 @@ class VisitRunner {
     CallbackScope scope;
   };
 
+  struct FinalState {
+    uint32_t pass = 0;
+    proto::visit::PartState message;
+    Buffer packed;
+  };
+
   void StartEpoch(uint32_t pass, const Grid& grid, uint32_t part_count);
   void FollowPlacement(const std::shared_ptr<const Placement>& placement);
+  void StartGeneration();
   void ExchangeInventory();
   void DeliverMessages(std::optional<uint32_t> pass);
   void StartVisit(Visit visit, const LentSegments& segments);
@@ -72,7 +86,8 @@ class VisitRunner {
   std::vector<uint32_t> active_segments_;
   std::unique_ptr<Epoch> epoch_;
   std::vector<PeerBatch> inbox_;
-  proto::visit::ColumnInventory cut_;  // The newest.
+  std::vector<FinalState> snapshot_states_;  // Until the next generation.
+  proto::visit::ColumnInventory cut_;        // The newest.
   bool is_inventory_sent_ = false;
   bool is_watching_peers_ = false;
   uint32_t repeated_sub_epochs_ = 0;
