@@ -66,6 +66,31 @@ TEST_P(Detour, SurvivesItsForwarderAndTheLeader) {
       UseLongJob, /*seed_count=*/3);
 }
 
+// Ingest takes no detour, so it excludes an end of the link, which may be the healthy one.
+TEST_P(Detour, ReplacesAnExclusionOfIngestBeforeTheFirstPass) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const auto& state = script.history.state;
+        script.faults.CutOffFor({"worker-1"}, {"worker-2"}, 200s);
+        script.WaitUntil([&] { return state.placement().slot_moves_size() > 0; }, "an exclusion");
+        const std::string excluded =
+            GetNode(state.placement(), state.placement().slot_moves(0).slot()).name();
+        script.WaitForTimer(proto::run::RunState::TRAIN);
+        EXPECT_THAT(script.ListFewestReplicas(), testing::SizeIs(3));
+        script.WaitForEpoch(1);
+        for (const std::string& name : script.cluster.worker_names) {
+          if (name != excluded) script.faults.CrashFor(name, 20s);
+        }
+        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
+      },
+      [](Scenario& scenario) {
+        UseLongJob(scenario);
+        scenario.worker_count = 3;
+        scenario.jobs.front().request.options.epochs = 4;
+      },
+      /*seed_count=*/3);
+}
+
 INSTANTIATE_TEST_SUITE_P(Epochs, Detour,
                          testing::Values(EpochKind::kRatings, EpochKind::kPlays,
                                          EpochKind::kPlaysWithVisits));

@@ -137,5 +137,26 @@ TEST(IngestCrash, AJobFinishesUnderOneCrashASecond) {
       });
 }
 
+// Only two workers ever fail, so the replica on the restarted one does not replace the third.
+TEST(IngestCrash, TheFirstPassWaitsForTwoReplicasBesideARestartedWorker) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitUntil([&] { return script.history.IsTraining(); }, "the first placement");
+        const std::vector<std::string> members = script.ListMembers(0);
+        ASSERT_THAT(members, testing::SizeIs(3));
+        script.faults.DelayLinks(members[2], 400ms);
+        script.faults.CrashFor(members[1], 10ms);
+        script.WaitUntil([&] { return script.history.state.next_pass() > 0; }, "the first pass");
+        script.faults.CrashFor(members[0], 1s);
+        script.faults.CrashFor(members[1], 1s);
+        script.faults.DelayLinks(members[2], {});
+        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
+      },
+      [](Scenario& scenario) {
+        scenario.worker_count = 3;
+        scenario.jobs.front().request.options.grid_size = 1;
+      });
+}
+
 }  // namespace
 }  // namespace dsgd

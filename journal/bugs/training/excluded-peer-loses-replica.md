@@ -10,7 +10,7 @@ Found by the simulator (seed 201009 at commit 12d258cb).
 
 - Two faulty workers break at most two links of a healthy one, so a third broken link excludes a worker.
 - A detour changes only with a generation, which repeats what was in transit. Ratings and snapshots are not repeated, so unfinished replicas at its ends start again.
-- One end is still excluded if no worker reaches both ends, and during ingest. Neither loses a segment: in the first case it [keeps its unreachable replicas](healthy-replicas-dropped.md), and in the second training has not started.
+- One end is still excluded if no worker reaches both ends, and during ingest. Neither loses a segment: in the first case it [keeps its unreachable replicas](healthy-replicas-dropped.md), and in the second it [returns before the first pass](excluded-end-and-two-crashes.md) if the job needs it.
 
 A broken link now costs no copy of a segment. The forwarder carries that link's bytes in addition to its own, and holds what the second hop has not delivered.
 

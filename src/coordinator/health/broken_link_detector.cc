@@ -85,12 +85,12 @@ bool BrokenLinkDetector::IsExcluded(const proto::job::Node& node, TimePoint now)
 }
 
 void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
-                                          const NodePredicate& is_reachable, Duration min_timeout,
-                                          TimePoint now) {
+                                          const NodePredicate& is_reachable, bool is_ingesting,
+                                          Duration min_timeout, TimePoint now) {
   broken_links_ = ListBrokenLinks(placement, std::move(broken_links_), is_reachable);
   // Their stalls end when the workers have the placement with the detour.
   const auto has_detour = [&](WorkerLink link) {
-    return broken_links_.contains(link) &&
+    return !is_ingesting && broken_links_.contains(link) &&
            FindForwarder(placement, link, broken_links_, is_reachable);
   };
   StalledLinks stalled_links;
@@ -131,6 +131,28 @@ void BrokenLinkDetector::DetectBrokenLink(const Placement& placement,
   }
   std::ranges::copy(broken_links_, std::back_inserter(stalled_links));
   ExcludeWorker(placement, is_reachable, stalled_links, now);
+}
+
+void BrokenLinkDetector::ReplaceExclusionsWithDetours(const Placement& placement,
+                                                      const NodePredicate& is_reachable,
+                                                      TimePoint now) {
+  // Returns the newest process of the worker, or an index beyond the nodes if it has none.
+  const auto find_node = [&](const std::string& name) {
+    auto index = static_cast<uint32_t>(placement.nodes_size());
+    for (uint32_t node = 0; std::cmp_less(node, placement.nodes_size()); ++node) {
+      if (GetNode(placement, node).name() == name) index = node;
+    }
+    return index;
+  };
+  for (auto& [name, exclusion] : exclusions_) {
+    if (now >= exclusion.ends_at || exclusion.peer.empty()) continue;
+    const WorkerLink link = std::minmax({find_node(name), find_node(exclusion.peer)});
+    if (!FindForwarder(placement, link, broken_links_, is_reachable)) continue;
+    spdlog::info("the link between {} and {} gets a detour, so {} is no longer excluded", name,
+                 exclusion.peer, name);
+    exclusion.ends_at = now;
+    if (std::cmp_less(link.second, placement.nodes_size())) broken_links_.insert(link);
+  }
 }
 
 void BrokenLinkDetector::ExcludeWorker(const Placement& placement,

@@ -27,9 +27,13 @@ class BrokenLinkDetector {
   }
 
   // If a link has stalled for longer than `min_timeout`, adds the stalled links to GetBrokenLinks
-  // or excludes one worker. Call it every 100 ms.
+  // or excludes one worker. Call it every 100 ms. The packets of ingest take no detours.
   void DetectBrokenLink(const Placement& placement, const NodePredicate& is_reachable,
-                        Duration min_timeout, TimePoint now);
+                        bool is_ingesting, Duration min_timeout, TimePoint now);
+  // Ends each exclusion for a single link that can now have a detour, since the excluded end may be
+  // the healthy one. Do not call it during ingest.
+  void ReplaceExclusionsWithDetours(const Placement& placement, const NodePredicate& is_reachable,
+                                    TimePoint now);
   const std::set<WorkerLink>& GetBrokenLinks() const { return broken_links_; }
 
   // Prolongs the current exclusions by `duration`. If a host has more of them than a job tolerates
@@ -43,7 +47,7 @@ class BrokenLinkDetector {
     TimePoint reported_at;                         // They may have ended since.
     std::map<uint32_t, TimePoint> start_times;     // By peer.
     std::map<uint32_t, Duration> ended_durations;  // Since the last DetectBrokenLink.
-    bool is_training = false;                      // The packets of ingest take no detours.
+    bool is_training = false;                      // Until then, a new broken link excludes an end.
   };
   // From the node that reports the stall to its peer.
   using StalledLinks = std::vector<std::pair<uint32_t, uint32_t>>;

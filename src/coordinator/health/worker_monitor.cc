@@ -232,14 +232,23 @@ std::vector<WorkerMonitor::Node> WorkerMonitor::ListRetiringWorkers() const {
   return nodes;
 }
 
-void WorkerMonitor::DetectBrokenLinks(const Placement& placement) {
-  const auto is_reachable = [&](uint32_t index) {
+NodePredicate WorkerMonitor::MakeReachabilityPredicate(const Placement& placement) const {
+  return [this, &placement](uint32_t index) {
     return std::cmp_less(index, placement.nodes_size()) &&
            !silences_.IsAwaited(GetNode(placement, index).incarnation()) &&
            GetHealth(GetNode(placement, index)) <= NodeHealth::kRetiring;
   };
-  link_detector_.DetectBrokenLink(placement, is_reachable, membership_.GetFailureTimeout(),
-                                  loop_.GetTime());
+}
+
+void WorkerMonitor::DetectBrokenLinks(const Placement& placement, bool is_ingesting) {
+  link_detector_.DetectBrokenLink(placement, MakeReachabilityPredicate(placement), is_ingesting,
+                                  membership_.GetFailureTimeout(), loop_.GetTime());
+}
+
+void WorkerMonitor::ReplaceExclusionsWithDetours(const Placement& placement) {
+  if (ListHealthyRecords().size() >= replica_count_) return;
+  link_detector_.ReplaceExclusionsWithDetours(placement, MakeReachabilityPredicate(placement),
+                                              loop_.GetTime());
 }
 
 void WorkerMonitor::ExtendLinkExclusions(Duration duration) {

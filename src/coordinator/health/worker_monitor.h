@@ -77,7 +77,9 @@ class WorkerMonitor final : public WorkerView {
   void ReinstateWorkers();
 
   // As BrokenLinkDetector::DetectBrokenLink.
-  void DetectBrokenLinks(const Placement& placement);
+  void DetectBrokenLinks(const Placement& placement, bool is_ingesting);
+  // As in BrokenLinkDetector, if too few workers are healthy for all replicas of a segment.
+  void ReplaceExclusionsWithDetours(const Placement& placement);
   // As BrokenLinkDetector::ExtendExclusions, unless no worker is healthy.
   void ExtendLinkExclusions(Duration duration);
 
@@ -99,6 +101,7 @@ class WorkerMonitor final : public WorkerView {
 
  private:
   std::vector<const NodeRecord*> ListHealthyRecords() const;
+  NodePredicate MakeReachabilityPredicate(const Placement& placement) const;
   void UpdateSilences(const std::function<bool(const NodeRecord&)>& is_lost);
 
   EventLoop& loop_;

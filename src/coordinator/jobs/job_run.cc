@@ -212,7 +212,7 @@ class JobRun::State {
     memory_.RecordTransferOverlap();
     monitor_.UpdateBackoffs();
     if (GetPhase(state_) != RunPhase::kWaiting) {
-      monitor_.DetectBrokenLinks(state_.placement());
+      monitor_.DetectBrokenLinks(state_.placement(), attempt_->controller.IsIngesting());
       // No other worker could fetch a shard that has no readable copy.
       if (AwaitsShard() || attempt_->fetched_blobs.IsCheckpointIsolated(state_))
         monitor_.ForgetBlockedWorkers();
@@ -319,6 +319,10 @@ class JobRun::State {
     // Until the term has settled, a node without a session may not have found this leader yet.
     if (context_.membership.IsSettled() && std::exchange(is_placement_stale_, false)) {
       has_unplanned_node_change_ = false;
+      // The first pass must not start with a replica less because of an exclusion.
+      if (HasPlacedSegments(state_) && IsBeforeTraining(state_) &&
+          !attempt_->controller.IsIngesting())
+        monitor_.ReplaceExclusionsWithDetours(state_.placement());
       const bool are_replicas_needed = !checkpointer_.IsModelStored();
       if (ApplyStep(attempt_->controller.PlanStep(state_, are_replicas_needed, GetInstant())))
         return;

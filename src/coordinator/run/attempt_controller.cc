@@ -188,22 +188,28 @@ PlacementPlan AttemptController::PlanNextPlacement(const RunState& state,
 
 // A member that fails, even during its copy, is a failure like one during training, so the first
 // pass does not wait for its repair. Under frequent crashes some repair is always in progress.
+// A worker that fails again is still one failure, so its new replica stands for no other.
 bool AttemptController::HasEverySegmentBeenReplicated(const RunState& state) {
   const Placement& placement = state.placement();
   const SlotPlanner slots(placement, workers_);
   const std::vector<NodeHealth> health = workers_.ListHealth(placement);
   for (uint32_t segment = 0; std::cmp_less(segment, placement.segments_size()); ++segment) {
-    // A worker that is only excluded may be the healthy end of a broken link.
-    const auto has_failed = [&](const Member& member) {
-      return health[member.node()] >= NodeHealth::kUnreachable &&
-             workers_.FindStatus(GetNode(placement, member.node())) == nullptr;
-    };
-    if (std::ranges::any_of(placement.segments(static_cast<int>(segment)).members(), has_failed))
-      degraded_segments_.insert(segment);
-    const uint32_t replica_count =
-        degraded_segments_.contains(segment)
-            ? std::min<uint32_t>(spec_.replica_count, kToleratedFailureCount)
-            : spec_.replica_count;
+    const auto& members = placement.segments(static_cast<int>(segment)).members();
+    for (const Member& member : members) {
+      const Node& node = GetNode(placement, member.node());
+      // A worker that is only excluded may be the healthy end of a broken link.
+      if (health[member.node()] >= NodeHealth::kUnreachable && workers_.FindStatus(node) == nullptr)
+        failed_workers_[segment].insert(node.name());
+    }
+    uint32_t replica_count = spec_.replica_count;
+    if (const auto failed = failed_workers_.find(segment); failed != failed_workers_.end()) {
+      const size_t other_count = std::ranges::count_if(members, [&](const Member& member) {
+        return member.stage() == Member::IN_SYNC &&
+               !failed->second.contains(GetNode(placement, member.node()).name());
+      });
+      if (other_count + failed->second.size() > kToleratedFailureCount)
+        replica_count = std::min<uint32_t>(replica_count, kToleratedFailureCount);
+    }
     if (!slots.HasReplica(segment)) {
       replicated_segments_.erase(segment);
     } else if (!IsUnderReplicated(placement, segment, health, replica_count)) {
@@ -270,7 +276,7 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   // The first pass waits for the slowest copy. A generation for the faster ones only ends the time
   // in which the loss of their owners would repeat the ingest.
   if (IsBeforeTraining(state) && state.placement().slot_moves().empty() &&
-      degraded_segments_.empty()) {
+      failed_workers_.empty()) {
     batch_time = std::max(batch_time, (now.time - created_at_) / kFirstReplicationBatchDivisor);
   }
   if (!plan.removes_failed_member && plan.has_waiting_member &&

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -67,7 +68,8 @@ class AttemptController {
   bool is_replicated_ = false;
   bool is_rebuilding_replicas_ = false;
   std::set<uint32_t> replicated_segments_;  // They have had all their replicas, and still have one.
-  std::set<uint32_t> degraded_segments_;    // A member failed before the first pass.
+  // By segment: the workers whose member failed before the first pass.
+  std::map<uint32_t, std::set<std::string>> failed_workers_;
   std::set<std::string> handover_workers_;
   uint32_t observed_pass_ = 0;
   TimePoint placed_at_;

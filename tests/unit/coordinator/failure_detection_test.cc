@@ -149,7 +149,7 @@ TEST_F(FailureDetectionTest, LinkTimeoutFollowsStallsThatEndedByThemselves) {
     status.add_stalled_nodes(peer);
     for (Duration elapsed{}; elapsed <= duration; elapsed += 100ms) {
       monitor.RecordStatus(reporter, elapsed < duration ? status : WorkerMonitor::Status());
-      monitor.DetectBrokenLinks(placement);
+      monitor.DetectBrokenLinks(placement, /*is_ingesting=*/false);
       cluster_.simulator.RunFor(100ms);
     }
     return monitor.GetHealth(placement.nodes(static_cast<int>(peer))) == NodeHealth::kUnreachable;
@@ -169,7 +169,7 @@ TEST_F(FailureDetectionTest, OneReportOfAStallExcludesNobody) {
   status.add_stalled_nodes(1);
   monitor.RecordStatus(GetMembership().GetNodes().at(placement.nodes(0).name()), status);
   cluster_.simulator.RunFor(2s);
-  monitor.DetectBrokenLinks(placement);
+  monitor.DetectBrokenLinks(placement, /*is_ingesting=*/false);
   EXPECT_EQ(monitor.ListHealthyWorkers().size(), kWorkerCount);
 }
 
@@ -188,7 +188,7 @@ TEST_F(FailureDetectionTest, BrokenLinkDoesNotExcludeTheLastInSyncReplica) {
   status.add_stalled_nodes(0);
   for (Duration elapsed{}; elapsed < 2s; elapsed += 100ms) {
     monitor.RecordStatus(GetMembership().GetNodes().at(placement.nodes(1).name()), status);
-    monitor.DetectBrokenLinks(placement);
+    monitor.DetectBrokenLinks(placement, /*is_ingesting=*/false);
     cluster_.simulator.RunFor(100ms);
   }
   EXPECT_EQ(monitor.GetHealth(placement.nodes(0)), NodeHealth::kHealthy);
