@@ -106,13 +106,15 @@ bool SimulatedCluster::IsRunning(const std::string& name) const {
   return process != nullptr && !process->loop.IsPaused();
 }
 
-size_t SimulatedCluster::CountDurableCopies(const Digest& digest) const {
+bool SimulatedCluster::Node::HasDurableCopy(const Digest& digest) const {
   const std::string file_name = digest.ToHex() + ".blob";
-  return std::ranges::count_if(nodes, [&](const auto& entry) {
-    const SimulatedDisk& disk = entry.second.disk;
-    return disk.HasFile(file_name) &&
-           Digest::Compute(disk.ReadDurableContent(file_name).AsText()) == digest;
-  });
+  return disk.HasFile(file_name) &&
+         Digest::Compute(disk.ReadDurableContent(file_name).AsText()) == digest;
+}
+
+size_t SimulatedCluster::CountDurableCopies(const Digest& digest) const {
+  return std::ranges::count_if(
+      nodes, [&](const auto& entry) { return entry.second.HasDurableCopy(digest); });
 }
 
 void SimulatedCluster::EndTerm(Duration notice_delay) {

@@ -49,6 +49,9 @@ class SimulatedCluster {
   };
 
   struct Node {
+    // As in CountDurableCopies.
+    bool HasDurableCopy(const Digest& digest) const;
+
     NodeIdentity identity;  // Of the newest process.
     SimulatedDisk disk;
     std::unique_ptr<Process> process;

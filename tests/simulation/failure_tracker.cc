@@ -85,8 +85,8 @@ void FailureTracker::Update() {
     std::erase_if(worker_failures_, [&](const auto& failure) { return failure.second <= now; });
     available_count_ = CountAvailableWorkers();
   }
-  if (!disk_failures_.empty() && is_idle && history_.suspended_states.empty() &&
-      now > disk_failed_at_ + kMaxDetectionTime && AreVersionsReplicated()) {
+  if (!disk_failures_.empty() && is_idle && now > disk_failed_at_ + kMaxDetectionTime &&
+      AreReplicated(history_.ListNeededBlobs())) {
     disk_failures_.clear();
   }
 }
@@ -104,9 +104,12 @@ size_t FailureTracker::GetExpectedReplicaCount() const {
 }
 
 bool FailureTracker::AreVersionsReplicated() const {
-  return std::ranges::all_of(history_.ListLiveShards(), [&](const Digest& shard) {
-    return cluster_.CountDurableCopies(shard) >= 3;
-  });
+  return AreReplicated(history_.ListLiveShards());
+}
+
+bool FailureTracker::AreReplicated(const std::vector<Digest>& blobs) const {
+  return std::ranges::all_of(
+      blobs, [&](const Digest& blob) { return cluster_.CountDurableCopies(blob) >= 3; });
 }
 
 bool FailureTracker::AreSegmentsReplicated() const {

@@ -46,6 +46,7 @@ class FailureTracker {
   bool IsAvailable(const std::string& name) const;
 
  private:
+  bool AreReplicated(const std::vector<Digest>& blobs) const;
   size_t CountAvailableWorkers() const;
   size_t GetRequestedReplicaCount() const;
 

@@ -45,7 +45,6 @@ class FaultInjector {
   void StallDiskFor(const std::string& name, Duration duration);
   // As Preemptions::Preempt.
   bool PreemptFor(const std::string& worker, Duration downtime);
-  const Preemptions& GetPreemptions() const { return preemptions_; }
   // Kills the worker, and starts it at once with an empty disk.
   void ReplaceWorker(const std::string& worker);
   void AddWorker();

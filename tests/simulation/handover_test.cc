@@ -28,7 +28,7 @@ bool IsReady(const Script& script, const std::string& name) {
 
 size_t CountFewestCopies(const Script& script) {
   size_t count = SIZE_MAX;
-  for (const Digest& blob : script.faults.GetPreemptions().ListNeededBlobs())
+  for (const Digest& blob : script.history.ListNeededBlobs())
     count = std::min(count, script.cluster.CountDurableCopies(blob));
   EXPECT_NE(count, SIZE_MAX);
   return count;

@@ -51,24 +51,11 @@ bool Preemptions::Preempt(const std::string& name, Duration downtime) {
   return true;
 }
 
-std::vector<Digest> Preemptions::ListNeededBlobs() const {
-  std::vector<Digest> blobs;
-  if (history_.state.has_checkpoint())
-    blobs = ListCheckpointBlobs(history_.state.checkpoint(), /*includes_pass=*/true);
-  for (const auto& [job_id, state] : history_.suspended_states) {
-    if (!state.has_checkpoint()) continue;
-    std::ranges::copy(ListCheckpointBlobs(state.checkpoint(), /*includes_pass=*/true),
-                      std::back_inserter(blobs));
-  }
-  std::ranges::copy(history_.ListLiveShards(), std::back_inserter(blobs));
-  return blobs;
-}
-
 void Preemptions::RemoveWorker(const std::string& name, Duration downtime) {
   SimulatedCluster::Node& node = cluster_.nodes.at(name);
   bool has_handed_over = node.process->link.MayExit();
   record_.CountPath(has_handed_over ? "exit after a handover" : "exit without a handover");
-  std::vector<Digest> blobs = ListNeededBlobs();
+  std::vector<Digest> blobs = history_.ListNeededBlobs();
   std::erase_if(blobs, [&](const Digest& digest) { return !HasFile(node, digest); });
   node.process.reset();
   node.disk.Erase();

@@ -26,9 +26,6 @@ class Preemptions {
   // nothing, if the worker is down or draining.
   bool Preempt(const std::string& name, Duration downtime);
 
-  // Returns the shards of the stored versions and the blobs of the running job's checkpoint.
-  std::vector<Digest> ListNeededBlobs() const;
-
  private:
   void RemoveWorker(const std::string& name, Duration downtime);
   bool HasRecipient(const Digest& digest) const;

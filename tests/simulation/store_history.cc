@@ -240,6 +240,19 @@ StoreChange StoreHistory::Apply(const std::vector<MetaWrite>& writes, Simulation
   return change;
 }
 
+std::vector<Digest> StoreHistory::ListNeededBlobs() const {
+  std::vector<Digest> blobs;
+  if (state.has_checkpoint())
+    blobs = ListCheckpointBlobs(state.checkpoint(), /*includes_pass=*/true);
+  for (const auto& [job_id, suspended] : suspended_states) {
+    if (!suspended.has_checkpoint()) continue;
+    std::ranges::copy(ListCheckpointBlobs(suspended.checkpoint(), /*includes_pass=*/true),
+                      std::back_inserter(blobs));
+  }
+  std::ranges::copy(ListLiveShards(), std::back_inserter(blobs));
+  return blobs;
+}
+
 std::vector<Digest> StoreHistory::ListLiveShards() const {
   std::vector<Digest> shards;
   const auto add_shards = [&](const StoredVersion& version) {

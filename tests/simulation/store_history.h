@@ -59,6 +59,8 @@ struct StoreHistory {
   const Placement* FindPlacement(const RunOrder& run, uint64_t generation) const;
   // Returns the shards of the versions and candidates that are not deleted.
   std::vector<Digest> ListLiveShards() const;
+  // Returns those and the blobs of the running and the suspended jobs' checkpoints.
+  std::vector<Digest> ListNeededBlobs() const;
   bool IsTraining() const { return state.phase() == proto::run::RunState::TRAINING; }
 
   std::string running_job_id;

@@ -557,6 +557,12 @@ void TraceChecker::ObserveChange(const StoreChange& change) {
   if (state.attempt() > previous.attempt() && previous.attempt() > 0) {
     record_.CountPath(state.has_resumed_checkpoint() ? "restart from a checkpoint"
                                                      : "restart from the input");
+    if (previous.suspension_count() > 0 &&
+        state.resumed_checkpoint().pass() < previous.checkpoint().pass()) {
+      record_.Require(IsCheckpointUnavailable(previous.checkpoint()),
+                      "P4: a suspended job discards its checkpoint after epoch {}",
+                      previous.checkpoint().epoch_count());
+    }
     const uint64_t grid_size =
         history_.jobs.at(history_.running_job_id).request.at("options").at("grid_size");
     const uint64_t kept_count = state.epochs_committed() * grid_size;
@@ -586,17 +592,16 @@ void TraceChecker::CheckNewStandbys(const Placement& previous, const RunState& s
   }
 }
 
-bool TraceChecker::IsCheckpointUnavailable(const RunState& state) const {
+// Whether a blob is only on unavailable nodes, or was lost with three disks.
+bool TraceChecker::IsCheckpointUnavailable(const proto::run::Checkpoint& checkpoint) const {
   const auto is_unavailable = [this](const Digest& blob) {
+    if (cluster_.CountDurableCopies(blob) == 0) return failures_.MayHaveLostVersions();
     return std::ranges::none_of(cluster_.nodes, [&](const auto& entry) {
-      return failures_.IsAvailable(entry.first) &&
-             !entry.second.disk.ReadDurableContent(blob.ToHex() + ".blob").empty();
+      return failures_.IsAvailable(entry.first) && entry.second.HasDurableCopy(blob);
     });
   };
-  return state.has_resumed_checkpoint() &&
-         std::ranges::any_of(
-             ListCheckpointBlobs(state.resumed_checkpoint(), /*includes_pass=*/true),
-             is_unavailable);
+  return std::ranges::any_of(ListCheckpointBlobs(checkpoint, /*includes_pass=*/true),
+                             is_unavailable);
 }
 
 void TraceChecker::CheckRestart(const RunState& previous) {
@@ -615,7 +620,10 @@ void TraceChecker::CheckRestart(const RunState& previous) {
       return;
     }
     // The holders of a suspended job's checkpoint may have failed while it had no workers.
-    if (previous.suspension_count() > 0 && IsCheckpointUnavailable(previous)) return;
+    if (previous.suspension_count() > 0 && previous.has_resumed_checkpoint() &&
+        IsCheckpointUnavailable(previous.resumed_checkpoint())) {
+      return;
+    }
     return record_.Require(has_faulty_worker || failure_count + failures_.CountDiskFailures() > 0,
                            "P4: ingest restarts without a failure");
   }

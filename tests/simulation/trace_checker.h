@@ -120,7 +120,7 @@ class TraceChecker {
   void DeliverProgress(const std::string& receiver, const proto::job::PeerMessage& message);
   void DeliverTraining(const std::string& receiver, Packet& packet);
   void CheckNewStandbys(const Placement& previous, const proto::run::RunState& state);
-  bool IsCheckpointUnavailable(const proto::run::RunState& state) const;
+  bool IsCheckpointUnavailable(const proto::run::Checkpoint& checkpoint) const;
   void CheckRestart(const proto::run::RunState& previous);
   void CheckEpoch(const proto::run::EpochRecord& epoch, uint32_t pass);
 

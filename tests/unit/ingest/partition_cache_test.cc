@@ -101,10 +101,10 @@ TEST_F(PartitionCacheTest, HoldsNothingOfExpiredDays) {
     return count;
   };
   const size_t item_count = count_items();
+  const uint64_t block_bytes = shuffle::CountBytes(shuffle::Snapshot::Decode(snapshots[0]).blocks);
   // The ids of the items that one job finds expired are removed by the next one.
   RunNight(CreateSpec(11, 1));
   EXPECT_EQ(count_ids(), item_count);
-  const uint64_t block_bytes = shuffle::CountBytes(shuffle::Snapshot::Decode(snapshots[0]).blocks);
   snapshots.clear();
   RunNight(CreateSpec(11, 1));
   EXPECT_EQ(count_items(), item_count);
