@@ -12,6 +12,7 @@ the claim on an S3 prefix, so no retry can mix two lists, and the same rows in o
 Reading on every worker would have needed no new task, but multiplies the reads by the workers and cannot notice a change.
 
 A table in which no group is one of the users' is refused, and any other unknown group gets a warning, since a misspelling lifts a restriction.
+An empty ranking gets one too, which shows item ids that the model lacks. Single unknown items get none, since a licensed catalog always has some.
 
 ## The search
 

@@ -180,6 +180,7 @@ class Query {
                  "warning: the id is not in the model, or the user has a zero vector; ranking "
                  "items for the mean user\n");
     }
+    if (ranked.items.empty() && eligibility_) AddWarning(kNoEligibleItemWarning);
     const IdType id_type = model_->GetInfo().dataset.item_id_type;
     Json& items = result_["items"] = Json::array();
     for (const ScoredItem& item : ranked.items) {

@@ -2,6 +2,7 @@
 // see a whole one there or none.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -50,6 +51,8 @@ struct RankingTableSchema {
 
 // One row group. The list of row r is at [offsets[r], offsets[r + 1]) of `items` and `scores`.
 struct RankingBatch {
+  bool HasEmptyRanking() const { return std::ranges::adjacent_find(offsets) != offsets.end(); }
+
   IdColumn ids;
   std::vector<int32_t> offsets = {0};
   IdColumn items;

@@ -14,6 +14,11 @@
 
 namespace dsgd {
 
+// For a query or a table with --group-items in which a ranking is empty.
+inline constexpr const char* kNoEligibleItemWarning =
+    "a user gets no recommendation, because the items of its group in --group-items are unknown to "
+    "the model or excluded; check the column item_id";
+
 struct EligibilitySpec {
   std::vector<std::string> group_items;  // Inputs with the columns `group` and `item_id`.
   std::vector<std::string> group_names;  // The users' groups, by GroupIndex.

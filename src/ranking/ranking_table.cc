@@ -52,6 +52,8 @@ class TableWriter {
       output.WriteRankingPart(
           part, schema, [&](const auto& consume) { RankPart(part, summary.groups, consume); });
     });
+    if (has_empty_ranking_ && !options_.group_items.empty())
+      summary.warnings.emplace_back(kNoEligibleItemWarning);
     summary.row_count = row_count_;
     if (summary.row_count < selected_ids_.size()) {
       summary.warnings.push_back(
@@ -177,7 +179,9 @@ class TableWriter {
     };
     ranker.SearchItems(item_index_, *masks_, list_excluded, executor_);
     row_count_ += ranker.GetIds().size();
-    return ranker.TakeBatch();
+    RankingBatch batch = ranker.TakeBatch();
+    if (batch.HasEmptyRanking()) has_empty_ranking_ = true;
+    return batch;
   }
 
   const FactorSource& model_;
@@ -193,6 +197,7 @@ class TableWriter {
   std::optional<FactorRow> mean_user_;  // Computed for the first user with a zero vector.
   std::optional<RatedItems> rated_items_;
   std::atomic<uint64_t> row_count_ = 0;
+  std::atomic<bool> has_empty_ranking_ = false;
 };
 
 }  // namespace

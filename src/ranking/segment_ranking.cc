@@ -1,6 +1,7 @@
 #include "ranking/segment_ranking.h"
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 
 #include "base/error.h"
@@ -67,7 +68,7 @@ class SegmentRanker {
       WriteStripes(stripes);
       first += stripes.size();
     }
-    return {pass_count_, items_.GetFetchedItemCount()};
+    return {pass_count_, items_.GetFetchedItemCount(), has_empty_ranking_};
   }
 
  private:
@@ -151,7 +152,9 @@ class SegmentRanker {
           if (row_group->stripe != &stripe) continue;
           if (!row_group->ranker)
             RankLeadingRowGroups({row_group, row_groups.end()}, max_user_count);
-          consume(row_group->ranker->TakeBatch());
+          const RankingBatch batch = row_group->ranker->TakeBatch();
+          if (batch.HasEmptyRanking()) has_empty_ranking_ = true;
+          consume(batch);
           options_.report_progress();
         }
       });
@@ -216,6 +219,7 @@ class SegmentRanker {
   RankingSpec spec_;
   ItemStream items_;
   uint64_t pass_count_ = 0;
+  std::atomic<bool> has_empty_ranking_ = false;
 };
 
 }  // namespace

@@ -28,6 +28,7 @@ struct SegmentRankingOptions {
 struct SegmentRankingSummary {
   uint64_t pass_count = 0;  // Over the items.
   uint64_t fetched_item_count = 0;
+  bool has_empty_ranking = false;
 };
 
 // Writes the parts that WriteRankingTable gives without the users' known items. The items are

@@ -54,6 +54,21 @@ def test_the_model_is_that_of_a_log_without_the_users(shared_cluster, tmp_path, 
     ]:
         assert get_report(status) == get_report(expected)
         assert status["dataset"]["excluded_user_count"] == len(DELETED)
+        assert "--exclude-user-file" not in str(status["warnings"])
+
+
+@pytest.mark.parametrize("content", ["user-3\nuser-10\n", ""], ids=["other-ids", "empty"])
+def test_a_list_without_a_user_of_the_input_gets_a_warning(shared_cluster, tmp_path, content):
+    (tmp_path / "deleted").write_text(content)
+    job = [*write_tables(tmp_path / "all", LOG, GROUPS), *JOB, "--objective=plays"]
+    job += ["--exclude-user-file", tmp_path / "deleted"]
+    submit = ["submit", *job, "--model=unmatched", "--wait"]
+    for result in [
+        run_dsgd("train", *job, "--output", tmp_path / "model"),
+        shared_cluster.run(*submit),
+        shared_cluster.run(*submit),  # It reuses what the first has stored.
+    ]:
+        assert result.stderr.count("warning: no user of --exclude-user-file") == bool(content)
 
 
 @pytest.mark.parametrize(

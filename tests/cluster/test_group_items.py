@@ -78,6 +78,7 @@ def test_each_list_is_the_top_k_of_its_groups_items(directory):
     assert 0 < len(rankings[NAMES.index("tiny")]) < TOP_K
 
 
+@pytest.mark.filterwarnings("ignore:a user gets no recommendation")
 def test_single_queries_and_python_agree_with_the_table(directory, monkeypatch):
     monkeypatch.setenv("DSGD_BINARY", str(DSGD_BINARY))
     rankings, model = read_rankings(directory / "table"), dsgd.Model(directory / "model")
@@ -128,6 +129,23 @@ def test_a_table_that_restricts_nobody_is_reported(directory, tmp_path, text, ex
     assert message in result.stderr and output.exists() == (exit_code == 0)
 
 
+@pytest.mark.parametrize(("items", "warning_count"), [(["track-1", 10**6], 1), (range(3000), 0)])
+def test_a_group_without_an_item_of_the_model_gets_a_warning(
+    directory, shared_cluster, tmp_path, items, warning_count
+):
+    rows = "".join(f"rare,{item}\n" for item in items)
+    (tmp_path / "licensed.csv").write_text(f"group,item_id\n{rows}")
+    table = ["--group-items", tmp_path / "licensed.csv"]
+    options = ["--user-groups", directory / "groups", *table]
+    job = ["submit", directory / "plays", *JOB, "--model=unknown-items", "--wait", *options]
+    for result in [
+        run_dsgd("recommend", directory / "model", "--user=1", "--group=rare", *table),
+        write_table(directory / "model", directory, tmp_path / "table", *options),
+        shared_cluster.run(*job, "--publish", tmp_path / "published", "--publish-top-k", TOP_K),
+    ]:
+        assert result.stderr.count("warning: a user gets no recommendation") == warning_count
+
+
 def test_group_items_need_groups(directory, shared_cluster, tmp_path):
     items = ["--group-items", directory / "licensed"]
     result = run_dsgd("recommend", directory / "model", "--user=1", *items, expected_exit_code=2)
@@ -162,6 +180,7 @@ def read_parts(table):
     return [content for _, content in sorted(read_files(table).items())]
 
 
+@pytest.mark.filterwarnings("ignore:a user gets no recommendation")
 def test_a_publication_equals_the_table(directory, shared_cluster, tmp_path, monkeypatch):
     cluster, root = shared_cluster, tmp_path / "root/{version}"
     job = ["submit", directory / "plays", *JOB, "--user-groups", directory / "groups", "--wait"]

@@ -175,7 +175,10 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
     return;
   }
   if (step_ == Task::PREPARE) resolved_location_ = result.model_directory();
-  std::ranges::transform(result.warnings(), std::back_inserter(warnings_), SanitizeTaskMessage);
+  for (const std::string& message : result.warnings()) {
+    std::string warning = SanitizeTaskMessage(message);
+    if (std::ranges::count(warnings_, warning) == 0) warnings_.push_back(std::move(warning));
+  }
   warnings_.resize(std::min(warnings_.size(), kMaxTaskWarningCount));
   if (!result.error().empty()) {
     outcome_ = {fmt::format("{}: {}", node.identity.name, GetTaskError(result)),

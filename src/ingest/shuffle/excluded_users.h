@@ -24,6 +24,7 @@ class ExcludedUsers {
     digest_ = source.VisitExcludedUsers([this](IdView user) { keys_.insert(ComputeKey(user)); });
   }
 
+  bool empty() const { return keys_.empty(); }
   uint64_t GetDigest() const { return digest_; }  // As InputListing::excluded_user_digest.
   Key ComputeKey(IdView user) const {
     return {user.ComputeHash(hash_key_), user.ComputeHash(MixBits(hash_key_))};

@@ -57,6 +57,11 @@ GroupedRatings OfferItemIds(GroupedRatings previous, RoundContext& context, Roun
   facts.summary.rating_count = input.totals.rating_count();
   if (context.spec.source->HasExcludedUsers())
     facts.summary.excluded_user_count = input.totals.excluded_user_count();
+  if (facts.summary.excluded_user_count == 0 && !context.GetExcludedUsers().empty()) {
+    facts.summary.input_warnings.emplace_back(
+        "no user of --exclude-user-file has a row in the input, so none was dropped; check the "
+        "file and --user-column");
+  }
   facts.summary.duplicate_count = facts.summary.input_row_count - facts.summary.rating_count;
   const uint32_t predicted_grid_size = facts.layout.grid.size;
   facts.layout = Layout::Choose(context.spec, facts.summary.rating_count);

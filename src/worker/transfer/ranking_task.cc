@@ -105,8 +105,8 @@ ItemChunks RunSplitTask(const RankingTaskContext& context) {
   return SplitItems(OpenSegment(context), pool);
 }
 
-void RunRankingTask(const RankingTaskContext& context, const Buffer& catalog,
-                    SharedOutput& output) {
+void RunRankingTask(const RankingTaskContext& context, const Buffer& catalog, SharedOutput& output,
+                    proto::transfer::Result& result) {
   const TimePoint start_time = context.loop.GetTime();
   ThreadPool pool(context.node.thread_count, kRankingNiceIncrement);
   const SegmentRankingSummary summary =
@@ -117,6 +117,8 @@ void RunRankingTask(const RankingTaskContext& context, const Buffer& catalog,
                    .report_progress = context.report_progress,
                    .uses_groups = !context.task.group_items().empty()},
                   pool);
+  if (summary.has_empty_ranking && !context.task.group_items().empty())
+    result.add_warnings(kNoEligibleItemWarning);
   spdlog::info("ranked segment {} in {:.1f} s, with {} item rows fetched in {} passes",
                context.task.stripe(), ToSeconds(context.loop.GetTime() - start_time),
                summary.fetched_item_count, summary.pass_count);

@@ -35,6 +35,7 @@ std::vector<Buffer> RunEligibilityTask(const RankingTaskContext& context, const 
 ItemChunks RunSplitTask(const RankingTaskContext& context);
 
 // `catalog` is the encoded ItemCatalog of the version.
-void RunRankingTask(const RankingTaskContext& context, const Buffer& catalog, SharedOutput& output);
+void RunRankingTask(const RankingTaskContext& context, const Buffer& catalog, SharedOutput& output,
+                    proto::transfer::Result& result);
 
 }  // namespace dsgd

@@ -279,7 +279,7 @@ void TransferService::RunOperation(Operation& operation,
     output->WriteStripe(task.stripe(), Shard::Decode(operation.shard));
   }
   if (task.kind() == Task::RANK_SEGMENT) {
-    RunRankingTask(ranking, std::exchange(operation.item_catalog, {}), *output);
+    RunRankingTask(ranking, std::exchange(operation.item_catalog, {}), *output, operation.result);
   }
   if (task.kind() == Task::COMMIT) {
     for (const std::string& warning : output->Commit()) operation.result.add_warnings(warning);
