@@ -102,7 +102,7 @@ def measure_dataset(
             reference = round(tune_reference(dataset.objective, split, trainer, directory), 5)
         status = run_json(
             *(arguments.dsgd, "train", arguments.cache / name / "train.parquet", "--threads", 1),
-            *("--objective", dataset.objective, "--output", directory / "model", "--overwrite"),
+            *("--objective", dataset.objective, "--output", directory / "model"),
             *("--progress", "none", *arguments.train_options.split()),
         )
         metric = evaluate_model(dataset.objective, split, directory / "model")

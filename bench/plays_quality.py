@@ -52,7 +52,7 @@ def train_plays(dsgd: Path, directory: Path, *options: object) -> tuple[float, A
         model = Path(temporary) / "model"
         status = run_json(
             *(dsgd, "train", directory / "train.parquet", "--objective", "plays"),
-            *("--output", model, "--overwrite", "--progress", "none", *options),
+            *("--output", model, "--progress", "none", *options),
         )
         users, items = (read_rows(model / f"{side}.parquet")[0] for side in ("users", "items"))
     return load_ranker(directory).compute_ndcg(users, items), status

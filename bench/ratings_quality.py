@@ -8,6 +8,7 @@ out. The sweep and LIBMF are tuned on the test rows, which favors them.
 from __future__ import annotations
 
 import argparse
+import shutil
 import subprocess
 import tempfile
 from pathlib import Path
@@ -40,10 +41,11 @@ def measure_split(arguments: argparse.Namespace, split: Path, directory: Path) -
     """Return the split's row of the table."""
 
     def train_model(*options: object) -> Any:
+        shutil.rmtree(directory / "model", ignore_errors=True)
         return run_json(
             *(arguments.dsgd, "train", split / "train.parquet", "--rank", arguments.rank, *options),
             *("--validation", split / "test.parquet", "--threads", arguments.threads),
-            *("--progress", "none", "--output", directory / "model", "--overwrite"),
+            *("--progress", "none", "--output", directory / "model"),
         )
 
     default = train_model()
