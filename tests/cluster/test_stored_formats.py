@@ -108,6 +108,16 @@ def test_a_version_and_its_export_warm_start_the_same_model(cluster, model, tmp_
     assert cluster.run_json("submit", *job, *options)["digest"] == metadata["digest"]
 
 
+def test_a_gated_job_follows_a_stored_version(cluster, stored_directory, expected):
+    options = ("--model", "plays", "--warm-start", "plays", "--max-regression", 0.05, "--wait")
+    job = get_job_arguments(stored_directory / "models/plays")
+    status = cluster.run_json("submit", *job, *options)
+    outcomes = {check["name"]: check["outcome"] for check in status["checks"]}
+    assert (status["version"], outcomes["user_shrinkage"]) == (2, "passed")
+    # Versions keep their trained pairs from format 6 on, as jobs keep candidates.
+    assert outcomes["regression"] == ("passed" if "candidate" in expected else "skipped")
+
+
 def test_a_repeated_request_returns_the_stored_job(cluster, model, expected):
     options = ("--model", model.name, "--request-id", model.name)
     status = cluster.run_json("submit", *get_job_arguments(model), *options)
