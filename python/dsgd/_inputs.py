@@ -10,6 +10,7 @@ import tempfile
 import uuid
 import warnings
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
@@ -38,6 +39,10 @@ class SparseMatrix(Protocol):
 
 
 Ratings: TypeAlias = Location | Sequence[Location] | DataFrame | SparseMatrix | Table
+
+# Of the Parquet files of one table in memory. The last file may have fewer rows.
+MIN_FILE_ROW_COUNT = 2**20
+MAX_FILE_COUNT = 64
 
 BYTES_TYPES = (bytes, bytearray, memoryview)
 # Arrow converts the values of one such group of types without changing their meaning.
@@ -214,8 +219,7 @@ class StagedInputs:
             return [self._write_file(FILE_LIST_SUFFIX, lambda path: path.write_bytes(content))]
         try:
             table = remove_field_ids(decode_dictionaries(convert_to_table(ratings)))
-            write_parquet = partial(pq.write_table, table, use_dictionary=False)
-            return [self._write_file(".parquet", write_parquet)]
+            return self._write_table(table)
         except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError) as error:
             raise UsageError(
                 f"cannot write the input as Parquet: {error}; cast or drop that column"
@@ -236,6 +240,20 @@ class StagedInputs:
         """Delete the copies except those that an earlier submit wrote, whose job may need them."""
         for path in self._new_paths:
             path.unlink(missing_ok=True)
+
+    def _write_table(self, table: Any) -> list[str]:
+        """Write ranges of rows to separate files in parallel. Arrow encodes one file serially."""
+        # The files must not depend on this host's CPUs, so that a repeated submit names the same.
+        file_row_count = max(MIN_FILE_ROW_COUNT, math.ceil(len(table) / MAX_FILE_COUNT))
+
+        def write_rows(offset: int) -> str:
+            rows = table.slice(offset, file_row_count)
+            # An error message has a file's name, and a row number within that file.
+            suffix = f"-after-row-{offset}.parquet" if offset else ".parquet"
+            return self._write_file(suffix, partial(pq.write_table, rows, use_dictionary=False))
+
+        with ThreadPoolExecutor(pa.cpu_count()) as pool:
+            return list(pool.map(write_rows, range(0, max(len(table), 1), file_row_count)))
 
     def _write_file(self, suffix: str, write_content: Callable[[Path], object]) -> str:
         partial_path = self._directory / f".dsgd-{uuid.uuid4().hex}"

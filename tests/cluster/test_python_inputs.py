@@ -180,3 +180,24 @@ def test_a_retry_with_the_generated_request_id_returns_the_job(
     retried_job = cluster.submit(RATINGS, "retried", rank=4, request_id=request_id)
     assert retried_job.job_id == job.job_id
     assert retried_job.wait(progress=False)["digest"] == train_digest(RATINGS)
+
+
+def test_a_table_in_several_files_gives_the_same_model(train_digest, monkeypatch):
+    # Two files have the same content, and each pair has a different value in a later file.
+    other_values = RATINGS.set_column(2, "value", [RATINGS["value"].to_pylist()[::-1]])
+    table = pa.concat_tables([RATINGS, RATINGS, other_values, RATINGS[:5]])
+    expected = train_digest(table)
+    monkeypatch.setattr("dsgd._inputs.MIN_FILE_ROW_COUNT", len(RATINGS))
+    assert train_digest(table) == expected
+    monkeypatch.setattr("dsgd._inputs.MIN_FILE_ROW_COUNT", 1)
+    assert train_digest(table) == expected
+
+
+def test_an_error_in_a_later_file_has_the_row_offset(monkeypatch, tmp_path):
+    monkeypatch.setattr("dsgd._inputs.MIN_FILE_ROW_COUNT", 50)
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    users = RATINGS["user_id"].to_pylist()
+    users[52] = None
+    with pytest.raises(dsgd.DsgdError, match=r"after-row-50\.parquet.*row 3\b"):
+        dsgd.train(RATINGS.set_column(0, "user_id", [users]), tmp_path / "model", progress=False)
+    assert not list(tmp_path.glob("*dsgd-*"))
