@@ -6,6 +6,7 @@ import time
 import numpy as np
 import pandas as pd
 import pytest
+import xxhash
 from support.local_cluster import run_dsgd_json, wait_until
 
 FIRST_DAY = pd.Timestamp("2027-01-01")
@@ -191,6 +192,28 @@ def test_the_cache_follows_restarts_damage_and_other_workers(cluster, run_night,
         assert run_night(*job, *select_window(first_day)) == 0
         assert "does not match its digest" in cluster.read_log(name)
     assert run_night(*job, *select_window(4)) == 4
+
+
+def test_a_night_replaces_a_malformed_snapshot_whose_digests_match(cluster, run_night, tmp_path):
+    def compute_digest(data):
+        return xxhash.xxh3_128_hexdigest(data).encode()
+
+    job = [write_log(tmp_path / "plays"), "--objective=plays"]
+    run_night(*job, *select_window(0))
+    wait_for_one_snapshot_per_worker(cluster)
+    cluster.kill("worker-0")
+    (part,) = list_cache_files(cluster, "worker-0", "0")
+    manifest = part.with_suffix(".snapshot")
+    original = part.read_bytes()
+    malformed = original[:-500] + b"\xff" * 500
+    message = manifest.read_bytes()[32:]
+    message = message.replace(compute_digest(original), compute_digest(malformed))
+    part.write_bytes(malformed)
+    manifest.write_bytes(compute_digest(message) + message)
+    cluster.start()
+    assert run_night(*job, *select_window(1)) == 0
+    assert "a replica on worker-0 is damaged" in cluster.read_log("meta-0")
+    assert run_night(*job, *select_window(2)) == 4
 
 
 def test_a_failed_night_keeps_the_cache_and_model_delete_removes_it(cluster, run_night, tmp_path):

@@ -14,7 +14,7 @@ bool WorkerFailures::RecordReport(const RunState& state, const NodeRecord& node,
   const std::string& name = node.identity.name;
   if (report.has_corruption()) {
     attempt_end_ = {fmt::format("a replica on {} is damaged: {}", name, report.corruption()),
-                    AttemptEnd::kStall};
+                    AttemptEnd::kCorruption};
   } else if (report.has_conflict()) {
     attempt_end_ = {report.conflict()};
   } else if (report.has_failure()) {

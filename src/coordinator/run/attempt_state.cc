@@ -77,7 +77,9 @@ RunState RecordIngestResult(const JobRunSpec& spec, const RunState& state,
 
 std::variant<RunState, JobFailure> EndAttempt(RunState state, const AttemptEnd& end,
                                               uint32_t uncommitted_sub_epochs, int64_t unix_ms) {
-  state.set_stall_count(state.stall_count() + (end.cause == AttemptEnd::kStall ? 1 : 0));
+  if (end.cause == AttemptEnd::kStall || end.cause == AttemptEnd::kCorruption)
+    state.set_stall_count(state.stall_count() + 1);
+  if (end.cause == AttemptEnd::kCorruption) state.set_has_found_corruption(true);
   if (state.stall_count() > kMaxStallCount ||
       state.attempt() >= kMaxAttemptCount + state.suspension_count()) {
     return JobFailure{

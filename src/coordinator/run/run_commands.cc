@@ -32,7 +32,7 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
   if (placement.generation() == 0) *definition.mutable_restore() = state.restore();
   definition.set_input_json(Json(spec.input).dump());
   definition.set_model(spec.model);
-  definition.set_reuses_partitions(spec.reuses_segments);
+  definition.set_reuses_partitions(spec.reuses_segments && !state.has_found_corruption());
   definition.mutable_ingest_nodes()->Assign(placement.nodes().begin(),
                                             placement.nodes().begin() + node_count);
   definition.set_expected_fingerprint(state.fingerprint());

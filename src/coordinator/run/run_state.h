@@ -81,6 +81,7 @@ struct AttemptEnd {
   enum Cause : uint8_t {
     kLoss,            // Of a worker or a blob, or another change of the cluster.
     kStall,           // No node failure explains it. Only a few of those are retried.
+    kCorruption,      // As kStall. Later attempts use no cached partition, which may be the cause.
     kStraggler,       // The next attempt builds other segments.
     kLostCheckpoint,  // The workers could not fetch it.
     // In these three, the job does not fit into memory.
