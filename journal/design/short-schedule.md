@@ -12,7 +12,9 @@ so a night is a rotated cold start as before, and a new market is learned on its
 2. A user is a sum of its items' rows, so a solved item contains its own previous row with a weight of about 1. It contains its taste's mean with a weight of 5 to 10, but the mean of random rows is
    small: one over the root of the taste's effective number of items. Each pair of epochs gains that factor of 5 to 10 against the item's own row, and a longer tail needs more pairs.
    [Cancelling the own row](sparse-users.md), which sparse users already needed, gains as much at once. This is an estimate that fits the measurements below, not a measured rate.
-3. Users of random items shrink as the catalog grows. Their penalty on all pairs was 0.1 of the items' regularization at 95M pairs, and 0.03 with a long tail. So they are scaled to 0.3.
+3. Users of random items shrink as the catalog grows. Their penalty on all pairs was 0.1 of the items' regularization at 95M pairs, and 0.03 with a long tail. So they are scaled, at first to 0.3.
+
+**Later change.** The figures below are with unequal norms of the random items, which [lost markets without hits](../bugs/model/five-epochs-lose-markets.md). The norms are now equal, and the scale is 0.2.
 
 ## What each part gains
 

@@ -6,16 +6,34 @@ import numpy as np
 import pandas as pd
 from support.local_cluster import run_dsgd_json
 
-FIRST_MARKET_ID = 10**12
+# The ids of each market's users and items start at a multiple of this.
+MARKET_ID_STEP = 10**12
 
 
-def test_a_market_beside_200_million_plays_gets_its_own_tracks(tmp_path):
-    random = np.random.default_rng(3)
-    users = np.repeat(np.arange(8000), 50)
-    market = pd.DataFrame({"user_id": users, "item_id": random.integers(1500, size=len(users))})
-    (market + FIRST_MARKET_ID).assign(value=2).to_parquet(tmp_path / "market.parquet")
-    inputs, model = ["synthetic:ratings=201000000", tmp_path / "market.parquet"], tmp_path / "model"
+def create_market(first_id, user_count, item_count, hit_share):
+    """Returns 50 plays per user, mostly in one of 4 genres. `hit_share` go to global hits."""
+    random = np.random.default_rng(user_count)
+    users = np.repeat(np.arange(user_count), 50)
+    genres = np.where(random.random(len(users)) < 0.8, users, random.integers(4, size=len(users)))
+    items = first_id + random.integers(item_count // 4, size=len(users)) * 4 + genres % 4
+    hits = random.integers(100, size=len(users))
+    items = np.where(random.random(len(users)) < hit_share, hits, items)
+    return pd.DataFrame({"user_id": first_id + users, "item_id": items, "value": 2})
+
+
+def test_markets_beside_200_million_plays_get_their_own_tracks(tmp_path):
+    markets = [(MARKET_ID_STEP, 8000, 1500, 0), (2 * MARKET_ID_STEP, 40_000, 8000, 0.02)]
+    plays = pd.concat(create_market(*market) for market in markets).drop_duplicates()
+    plays.to_parquet(tmp_path / "plays.parquet", index=False)
+    inputs, model = ["synthetic:ratings=201000000", tmp_path / "plays.parquet"], tmp_path / "model"
     run_dsgd_json("train", *inputs, "--objective=plays", "--output", model, timeout=900)
-    ranking = run_dsgd_json("recommend", model, "--user", FIRST_MARKET_ID)
+    users = [first_id + user for first_id, *_ in markets for user in range(500)]
+    (tmp_path / "users.txt").write_text("".join(f"{user}\n" for user in users))
+    query = ["--user-file", tmp_path / "users.txt", "--exclude-rated", tmp_path / "plays.parquet"]
+    run_dsgd_json("recommend", model, *query, "--output", tmp_path / "ranking")
     shutil.rmtree(model)  # It takes 2 GB.
-    assert sum(item["id"] >= FIRST_MARKET_ID for item in ranking["items"]) >= 8
+    ranking = pd.read_parquet(tmp_path / "ranking").explode("items")
+    user_markets = ranking["id"] // MARKET_ID_STEP
+    own_shares = (ranking["items"] // MARKET_ID_STEP == user_markets).groupby(user_markets).mean()
+    assert len(own_shares) == 2
+    assert own_shares.min() >= 0.8

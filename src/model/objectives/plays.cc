@@ -154,7 +154,7 @@ void ScaleFixedRows(const DatasetSummary& summary, double penalty_ratio, SolverP
 // stronger in its users than the mean of its taste, and cancelling it replaces two epochs.
 void PlanFirstItemSolution(const DatasetSummary& summary, SolverParameters& solver) {
   // Users of random items are short, so the items' regularization would erase the small markets.
-  constexpr double kPenaltyRatio = 0.3;
+  constexpr double kPenaltyRatio = 0.2;
   constexpr double kCancelledShare = 0.8;
   ScaleFixedRows(summary, kPenaltyRatio, solver);
   const double deviation = summary.value_stddev * solver.value_multiplier;
@@ -243,13 +243,10 @@ DefaultOptions PlaysObjective::GetDefaultOptions(const DatasetSummary& summary) 
 }
 
 // A cold start scales the rows in its first epoch. In a warm start, new rows hardly disturb the
-// others. Popular items are longer, since they have most of a taste's weight.
-InitialValues PlaysObjective::GetInitialValues(const DatasetSummary& summary, Side side,
-                                               float rating_count) const {
-  constexpr float kNorm = 0.03F;
-  if (side == Side::kUsers) return {.factor_norm = kNorm};
-  const double count_ratio = rating_count / std::max(summary.weighted_item_ratings, 1.0);
-  return {.factor_norm = kNorm * static_cast<float>(std::sqrt(ComputeFourthRoot(count_ratio)))};
+// others. All norms are equal: shorter rows for rare items would leave a small market untrained.
+InitialValues PlaysObjective::GetInitialValues(const DatasetSummary& /*summary*/, Side /*side*/,
+                                               float /*rating_count*/) const {
+  return {.factor_norm = 0.03F};
 }
 
 BasisRule PlaysObjective::GetBasisRule(const DatasetSummary& summary) const {
