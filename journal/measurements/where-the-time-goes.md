@@ -117,3 +117,40 @@ Its 2% are within the difference between the two nights without faults.
 
 **Questions.** With the target's users per worker, do the caches now stay in place after the cold job, on disks of 24 GB? What does a night cost if one of its two crashes falls into ingest?
 Eight workers need 150 GB of memory, which one machine lacks. The remaining machine time allows one run of a sixteenth, and none of the full size.
+
+Commit ddb43c51, `synthetic:users=47000000,items=6250000,seed=211` with 16 groups and default options, on 8 machines of 8 cores, one run. The four jobs took 13 core-hours.
+
+| Job | Total, s | Ingest | Five epochs and ranking | Commit | Days reused | NDCG@10 | Peak memory, GB |
+|---|---|---|---|---|---|---|---|
+| Cold | 192 | 112 | 66 | 14 | 0 | .0126 | 13.6 |
+| Second night | 144 | 46 | 84 | 14 | 27 | .0131 | 15.2 |
+| Third night | 124 | 39 | 77 | 8 | 27 | .0136 | 15.2 |
+| The third again, with a crash in ingest, one in training and a pause of 30 s | 244 | 141 | 90 | 13 | 0 | The same digest | 21.2 |
+
+The caches stayed in place: a worker received 0.55 GB in each night's read, against 14.8 GB in the cold job's. The third night follows, with the limits as defined above, for 410M pairs per worker and three replicas of each user.
+
+| Phase | Limit | 50% | 90% | Last | Compute | Network | Steal | Link | Disk | Wait | GB received | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Read and shuffle | 1.4 | 5.4 | 6.6 | 7.2 | 22 | 18 | 13 | 13 | 2 | 32 | 0.56 | A slower machine: 2.6 s of steal |
+| Merge | 1.3 | 4.6 | 6.3 | 6.9 | 60 | 9 | 6 | 1 | 0 | 24 | 0 | The same machine |
+| List items | 0.6 | 0.8 | 1.4 | 1.8 | 49 | 5 | 6 | 1 | 1 | 39 | 0 | A slower machine |
+| Build stripes | 1.2 | 3.1 | 3.4 | 3.5 | 69 | 4 | 5 | 0 | 0 | 22 | 0 | No tail |
+| Copies to standbys | 8.2 | 13.2 | 15.1 | 15.5 | 8 | 31 | 11 | 40 | 0 | 10 | 3.27 | A slower machine: 4 s of steal |
+| User epoch 1 | 2.0 | 9.1 | 13.3 | 13.8 | 65 | 5 | 4 | 0 | 3 | 22 | 0.17 | One machine computed for 1.6 times as long |
+| Item epoch 2 | 1.0 | 10.8 | 11.1 | 11.1 | 58 | 11 | 8 | 10 | 0 | 14 | 0.39 | All end together |
+| User epoch 3 | 2.0 | 9.1 | 11.9 | 14.3 | 72 | 4 | 3 | 0 | 0 | 20 | 0.17 | The same machine |
+| Item epoch 4 | 1.2 | 11.8 | 11.8 | 11.8 | 54 | 11 | 12 | 14 | 0 | 10 | 0.46 | All end together |
+| User epoch 5 | 2.0 | 9.5 | 12.8 | 14.8 | 65 | 5 | 4 | 0 | 0 | 26 | 0.15 | The same machine |
+| Commit | 2.7 | 0.1 | 3.9 | 7.6 | 2 | 8 | 4 | 23 | 21 | 40 | 0.78 | Copies that bypass a slow disk |
+
+Ten shorter phases take the other 15 s. The limit of the night is about 24 s, so it is **five times its limit**.
+
+**What stands in the way now.**
+
+1. **The kernels.** With few items the epochs are bound by their arithmetic: the median worker computes for 37 of the 66 s. That is 53 core-ns per pair and replica in a user epoch, and 125 per pair in an item epoch, against the goal of 12.
+   Two hardware threads and the hosts' other tenants may share a core. At the full size, the items' 17 GB come on top, which is why a night there is calculated at 250 s and not 124.
+2. **A crash in ingest costs a cold read** (103 s instead of 7). The crashed worker's snapshot has no second copy, and its users are spread over all files. It was back after 10 s, but its slot had moved after one,
+   since a refused connection does not tell whether a machine will return. The crash and the pause in training added about 15 s together.
+3. **Copies** to the two other replicas take 15 s, at half of the link's rate.
+
+**A night of 750M users has therefore never been measured to its end.** Its two known obstacles are fixed, and this run shows that only for eight machines, whose speeds may not have asked for another plan.
