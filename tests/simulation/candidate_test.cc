@@ -51,24 +51,19 @@ void PlanRefusedJobs(Scenario& scenario) {
 
 // DSGD_CANDIDATE_SEEDS=FIRST-LAST selects other seeds. A single seed also prints its log.
 TEST(Candidates, KeepEveryPromiseUnderFaults) {
-  constexpr uint64_t kProcessCount = 4;
   const char* variable = std::getenv("DSGD_CANDIDATE_SEEDS");
   const std::string range = variable != nullptr ? variable : "0-55";
   const uint64_t first_seed = std::stoull(range);
   const uint64_t last_seed = std::stoull(range.substr(range.find('-') + 1));
+  const auto path_counts = ExpectSimulationsToPass(last_seed - first_seed + 1, [&](uint64_t index) {
+    const uint64_t seed = first_seed + index;
+    // Odd seeds may draw preemptions and link faults too.
+    return SimulationOptions{.seed = seed + seed % 2 * kFirstPreemptionSeed,
+                             .change_scenario = PlanRefusedJobs,
+                             .prints_log = first_seed == last_seed};
+  });
   std::set<std::string> paths;
-  ParallelSimulations simulations;
-  for (uint64_t seed = first_seed, next_seed = seed; seed <= last_seed; ++seed) {
-    for (; next_seed < std::min(seed + kProcessCount, last_seed + 1); ++next_seed) {
-      // Odd seeds may draw preemptions and link faults too.
-      simulations.Start({.seed = next_seed + next_seed % 2 * kFirstPreemptionSeed,
-                         .change_scenario = PlanRefusedJobs,
-                         .prints_log = first_seed == last_seed});
-    }
-    const SimulationRecord record = simulations.WaitForOldest();
-    EXPECT_THAT(record.violations, testing::IsEmpty()) << "seed " << seed;
-    for (const auto& [path, count] : record.path_counts) paths.insert(path);
-  }
+  for (const auto& [path, count] : path_counts) paths.insert(path);
   if (variable != nullptr) return;
   EXPECT_THAT(
       paths, testing::IsSupersetOf({"candidate promoted", "candidate replaced", "candidate deleted",

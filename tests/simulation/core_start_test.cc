@@ -1,6 +1,7 @@
 // Jobs with a core start, under faults.
 #include <gmock/gmock.h>
 
+#include "simulation/parallel_simulations.h"
 #include "simulation/script.h"
 #include "simulation/simulation.h"
 #include "support/memory_input_source.h"
@@ -15,11 +16,7 @@ void UseCoreStart(Scenario& scenario) {
 }
 
 TEST(CoreStart, KeepsEveryPromiseUnderRandomFaults) {
-  for (uint64_t seed = 0; seed < 40; ++seed) {
-    EXPECT_THAT(RunSimulation({.seed = seed, .change_scenario = UseCoreStart}).violations,
-                testing::IsEmpty())
-        << "seed " << seed;
-  }
+  ExpectSeedsToPass(40, {.seed = 0, .change_scenario = UseCoreStart});
 }
 
 TEST(CoreStart, DivergenceOfTheCoreFailsTheJob) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "simulation/parallel_simulations.h"
 #include "simulation/simulation.h"
 
 namespace dsgd {
@@ -11,13 +12,8 @@ TEST(Simulation, AParcelOfTheWrongSizeRestartsTheAttempt) {
     scenario.faults = {{FaultKind::kRowBitFlip, Trigger::kMidPass}};
     scenario.truncates_rows = true;
   };
-  uint64_t truncation_count = 0;
-  for (uint64_t seed = 0; seed < 30; ++seed) {
-    SimulationRecord record = RunSimulation({.seed = seed, .change_scenario = change_scenario});
-    ASSERT_THAT(record.violations, testing::IsEmpty()) << "seed " << seed;
-    truncation_count += record.path_counts["truncated parcel"];
-  }
-  EXPECT_GT(truncation_count, 0);
+  auto path_counts = ExpectSeedsToPass(30, {.seed = 0, .change_scenario = change_scenario});
+  EXPECT_GT(path_counts["truncated parcel"], 0);
 }
 
 }  // namespace

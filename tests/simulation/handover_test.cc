@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 
+#include "simulation/parallel_simulations.h"
 #include "simulation/simulation.h"
 
 namespace dsgd {
@@ -195,13 +196,7 @@ TEST(Handover, TheRestartOfOneWorkerCopiesNoShard) {
 }
 
 TEST(Handover, RandomPreemptionsAmongOtherFaultsKeepEveryPromise) {
-  std::map<std::string, uint64_t> path_counts;
-  for (uint64_t seed = kFirstPreemptionSeed; seed < kFirstPreemptionSeed + 30; ++seed) {
-    const SimulationRecord record = RunSimulation({.seed = seed});
-    EXPECT_THAT(record.violations, testing::IsEmpty()) << "seed " << seed;
-    for (const auto& [path, count] : record.path_counts) path_counts[path] += count;
-  }
-  EXPECT_GT(path_counts["exit after a handover"], 30);
+  EXPECT_GT(ExpectSeedsToPass(30, {.seed = kFirstPreemptionSeed})["exit after a handover"], 30);
 }
 
 class RollingReplacement : public testing::TestWithParam<bool> {};

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/proto.h"
+#include "simulation/parallel_simulations.h"
 #include "simulation/script.h"
 #include "simulation/simulation.h"
 
@@ -173,12 +174,12 @@ TEST(ItemEpochTest, TheLossOfARackLosesNoFinishedVisit) {
 }
 
 TEST(ItemEpochTest, RandomFaultsKeepEveryPromise) {
+  constexpr uint64_t kBatchSize = 30;
   std::set<std::string> missing_paths = {"lost visit", "column trained in several generations",
                                          "audited column changed with its digest"};
-  for (uint64_t index = 0; index < 30 || (index < 1000 && !missing_paths.empty()); ++index) {
-    const SimulationRecord record = RunSimulation({.seed = kFirstPlaysSeed + index});
-    ASSERT_THAT(record.violations, testing::IsEmpty()) << "seed " << kFirstPlaysSeed + index;
-    for (const auto& [path, count] : record.path_counts) missing_paths.erase(path);
+  for (uint64_t index = 0; index < 1000 && !missing_paths.empty(); index += kBatchSize) {
+    const auto path_counts = ExpectSeedsToPass(kBatchSize, {.seed = kFirstPlaysSeed + index});
+    for (const auto& [path, count] : path_counts) missing_paths.erase(path);
   }
   EXPECT_THAT(missing_paths, testing::IsEmpty());
 }

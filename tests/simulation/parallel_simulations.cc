@@ -1,5 +1,6 @@
 #include "simulation/parallel_simulations.h"
 
+#include <gmock/gmock.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -52,6 +53,30 @@ SimulationRecord ParallelSimulations::WaitForOldest() {
     return {.violations = {fmt::format("the simulation failed with wait status {}", status)}};
   }
   return Json::parse(child.record_file.get()).get<SimulationRecord>();
+}
+
+std::map<std::string, uint64_t> ExpectSimulationsToPass(
+    uint64_t count, const std::function<SimulationOptions(uint64_t index)>& get_options) {
+  constexpr uint64_t kProcessCount = 4;
+  std::map<std::string, uint64_t> path_counts;
+  ParallelSimulations simulations;
+  for (uint64_t index = 0, next_index = 0; index < count; ++index) {
+    while (next_index < std::min(index + kProcessCount, count))
+      simulations.Start(get_options(next_index++));
+    const SimulationRecord record = simulations.WaitForOldest();
+    EXPECT_THAT(record.violations, testing::IsEmpty()) << "seed " << get_options(index).seed;
+    for (const auto& [path, path_count] : record.path_counts) path_counts[path] += path_count;
+  }
+  return path_counts;
+}
+
+std::map<std::string, uint64_t> ExpectSeedsToPass(uint64_t count,
+                                                  const SimulationOptions& first_options) {
+  return ExpectSimulationsToPass(count, [&](uint64_t index) {
+    SimulationOptions options = first_options;
+    options.seed += index;
+    return options;
+  });
 }
 
 }  // namespace dsgd

@@ -5,7 +5,10 @@
 
 #include <cstdio>
 #include <deque>
+#include <functional>
+#include <map>
 #include <memory>
+#include <string>
 
 #include "simulation/simulation.h"
 
@@ -31,5 +34,14 @@ class ParallelSimulations {
 
   std::deque<Child> children_;
 };
+
+// Runs a few simulations at a time, with `get_options` of each index below `count`, and fails the
+// test for each violation. Returns the sums of their path counts.
+std::map<std::string, uint64_t> ExpectSimulationsToPass(
+    uint64_t count, const std::function<SimulationOptions(uint64_t index)>& get_options);
+
+// The same, for consecutive seeds from that of `first_options`.
+std::map<std::string, uint64_t> ExpectSeedsToPass(uint64_t count,
+                                                  const SimulationOptions& first_options);
 
 }  // namespace dsgd

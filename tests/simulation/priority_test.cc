@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/run/run_state.h"
+#include "simulation/parallel_simulations.h"
 #include "simulation/script.h"
 #include "simulation/simulation.h"
 
@@ -257,15 +258,11 @@ TEST(Priority, AJobWhoseCheckpointIsAbsentYieldsUntilItsWorkersReturn) {
 }
 
 TEST(Priority, RandomSeedsKeepEveryPromise) {
-  std::set<std::string> paths;
-  for (uint64_t index = 0; index < 40; ++index) {
-    const uint64_t seed = kFirstPrioritySeed + index % 4 * kFirstLinkFaultSeed + index;
-    const SimulationRecord record = RunSimulation({.seed = seed});
-    EXPECT_THAT(record.violations, testing::IsEmpty()) << "seed " << seed;
-    for (const auto& [path, count] : record.path_counts) paths.insert(path);
-  }
-  EXPECT_THAT(paths,
-              testing::IsSupersetOf({"suspension before training", "suspension between epochs"}));
+  const auto path_counts = ExpectSimulationsToPass(40, [](uint64_t index) {
+    return SimulationOptions{.seed = kFirstPrioritySeed + index % 4 * kFirstLinkFaultSeed + index};
+  });
+  for (const char* path : {"suspension before training", "suspension between epochs"})
+    EXPECT_TRUE(path_counts.contains(path)) << path;
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // What a job waits for if a repair takes long: silent workers, but no new replica near its end.
 #include <gmock/gmock.h>
 
+#include "simulation/parallel_simulations.h"
 #include "simulation/script.h"
 #include "simulation/simulation.h"
 
@@ -127,8 +128,7 @@ TEST(RepairCost, TheFirstPassDoesNotWaitForTheReplacementOfAStandby) {
 }
 
 TEST(RepairCost, RandomFaultsBreakNoPromise) {
-  for (uint64_t seed = kFirstSlowRepairSeed; seed < kFirstSlowRepairSeed + 30; ++seed)
-    EXPECT_THAT(RunSimulation({.seed = seed}).violations, testing::IsEmpty()) << "seed " << seed;
+  ExpectSeedsToPass(30, {.seed = kFirstSlowRepairSeed});
 }
 
 }  // namespace

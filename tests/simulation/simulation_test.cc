@@ -43,13 +43,9 @@ TEST_P(SeedRange, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Parts, SeedRange, testing::Range(uint64_t{0}, kPartCount));
 
 TEST(Simulation, LinkFaultsAmongOtherFaultsKeepEveryPromise) {
-  std::set<std::string> paths;
-  for (uint64_t seed = kFirstLinkFaultSeed; seed < kFirstLinkFaultSeed + 30; ++seed) {
-    const SimulationRecord record = RunSimulation({.seed = seed});
-    EXPECT_THAT(record.violations, testing::IsEmpty()) << "seed " << seed;
-    for (const auto& [path, count] : record.path_counts) paths.insert(path);
-  }
-  EXPECT_THAT(paths, testing::IsSupersetOf({"fault: leader isolation", "fault: failing links"}));
+  const auto path_counts = ExpectSeedsToPass(30, {.seed = kFirstLinkFaultSeed});
+  for (const char* path : {"fault: leader isolation", "fault: failing links"})
+    EXPECT_TRUE(path_counts.contains(path)) << path;
 }
 
 TEST(Simulation, TheOnlyLinkOfAWorkerAndItsCrashAreTwoFailures) {
