@@ -24,7 +24,6 @@ import time
 import urllib.request
 import uuid
 from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -141,7 +140,8 @@ class Release:
         if self.has_refresh and objective == "plays":
             users = self.data / "users.txt"
             yield self.create_submit_feature("exclude users", objective, exclude_user_file=users)
-        self.python.delete_model("timed")
+        if any(model["name"] == "timed" for model in self.cluster.run_json("model", "list")):
+            self.python.delete_model("timed")
 
     def create_publish_feature(self, name: str, **options: Any) -> Feature:
         body = {key: [value] if key == "group_items" else value for key, value in options.items()}
@@ -279,8 +279,12 @@ def main() -> None:
         generate_data(dsgd, arguments.data, arguments.users, arguments.seed)
     for checkout in checkouts * arguments.repeats:
         print(f"# {checkout}", flush=True)
-        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
-            executor.submit(time_release, checkout, arguments).result()
+        context = multiprocessing.get_context("spawn")
+        process = context.Process(target=time_release, args=(checkout, arguments))
+        process.start()
+        process.join()
+        if process.exitcode != 0:
+            sys.exit(f"timing {checkout} failed with exit code {process.exitcode}")
 
 
 if __name__ == "__main__":
