@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "blob/blob_placement.h"
 #include "engine/grid.h"
 #include "model/core/core_sample.h"
 #include "model/objectives/objective.h"
@@ -12,23 +13,25 @@
 namespace dsgd {
 namespace {
 
-// Fitted to the runs on separate machines in docs/performance.md. Rates are per thread.
-constexpr double kIngestedRatingsPerSecond = 4e6;
-constexpr double kShuffledBytesPerRating = 2.5;  // Per hop.
-constexpr uint32_t kMaxWorkersForOneHop = 80;
-constexpr double kSegmentBytesPerRating = 3.2;  // Each standby fetches them.
-constexpr double kUpdateSeconds = 65e-9;        // One rating at rank 128.
-constexpr double kRowSeconds = 0.5e-6;          // One row's Gramian term and change of basis.
-constexpr double kDiskBytesPerSecond = 1.5e9;
+// Fitted to runs on separate machines (journal/measurements/cost-model.md). Times are of one
+// thread.
+constexpr double kInputRowSeconds = 50e-9;       // Reading, encoding and merging it.
+constexpr double kIngestedPairSeconds = 200e-9;  // Sorting it into a stripe.
+constexpr double kShuffledBytesPerRow = 2.5;     // Per hop, without the text of its ids.
+constexpr double kShuffledTextShare = 0.25;      // A batch has each distinct id once.
+constexpr double kSegmentBytesPerRating = 4;     // Each standby fetches them.
+constexpr double kUpdateSeconds = 65e-9;         // One rating at rank 128.
+constexpr double kRowSeconds = 0.5e-6;           // One row's Gramian term and change of basis.
+constexpr double kDiskBytesPerSecond = 0.5e9;
 constexpr double kReceivedByteSeconds = 35e-9;  // Receiving, decoding, encoding and sending it.
 // The epochs of plays, at rank 128 (journal/design/waves.md).
 constexpr double kUserPlaySeconds = 20e-9;
 constexpr double kItemPlaySeconds = 35e-9;
-constexpr double kPulledRowBytes = 37;
-constexpr double kVisitingRowBytes = 85;
+constexpr double kSolvedRowSeconds = 2e-6;
+constexpr double kPulledRowBytes = 35;
+constexpr double kVisitingRowBytes = 90;
 constexpr double kColumnByteSeconds = 8e-9;  // Sending and receiving it.
 constexpr double kPhaseSeconds = 0.05;  // Coordination of ingest, of an epoch or of the commit.
-constexpr double kVersionCopyCount = 3;
 // The item of popularity rank r has ratings in proportion to 1 / (r + kZipfOffset).
 constexpr double kZipfOffset = 3;
 
@@ -56,7 +59,7 @@ double EstimateReceivedRows(const JobSize& size) {
 }
 
 // The mean size of an item row in a parcel. Compact rows depend on the data; these are the bits per
-// factor and the bytes of tag and state for 2B generated ratings (docs/performance.md).
+// factor and the bytes of tag and state for 2B generated ratings.
 double EstimateSentRowBytes(const JobShape& job) {
   const RowLayout layout(job.size.rank);
   if (job.item_precision == ItemPrecision::kFull) return static_cast<double>(layout.row_bytes);
@@ -75,21 +78,17 @@ struct EpochCost {
 };
 
 // Transfer overlaps training.
-EpochCost OverlapTransfer(const JobShape& job, double received_bytes, double cpu_seconds) {
+EpochCost EstimateRingEpoch(const JobShape& job, double update_seconds) {
+  const double received_bytes = EstimateReceivedRows(job.size) * EstimateSentRowBytes(job);
+  const double cpu_seconds =
+      update_seconds * job.size.replicas_per_worker + received_bytes * kReceivedByteSeconds;
   return {received_bytes, std::max(cpu_seconds / job.threads_per_worker,
                                    received_bytes / job.link_bytes_per_second)};
 }
 
-EpochCost EstimateRingEpoch(const JobShape& job, double update_seconds) {
-  const double received_bytes = EstimateReceivedRows(job.size) * EstimateSentRowBytes(job);
-  return OverlapTransfer(
-      job, received_bytes,
-      update_seconds * job.size.replicas_per_worker + received_bytes * kReceivedByteSeconds);
-}
-
 // Every replica solves its users, from the rows that its worker does not hold. With visits, one
 // replica trains each block of an item epoch: a column stops once per run of replicas, and then at
-// its homes.
+// its homes. On the slowest worker, which ends the epoch, transfer and training hardly overlap.
 EpochCost EstimateSolvingEpoch(const JobShape& job, double rating_count, double row_seconds) {
   const JobSize& size = job.size;
   const double rank_factor = size.rank / 128.0;
@@ -102,16 +101,20 @@ EpochCost EstimateSolvingEpoch(const JobShape& job, double rating_count, double 
                                                          (1 / replica_count + home_share) *
                                                          kVisitingRowBytes * rank_factor;
   const auto estimate = [&](double byte_count, double play_seconds) {
-    return OverlapTransfer(job, byte_count,
-                           rating_count * play_seconds * rank_factor + row_seconds * replica_count +
-                               byte_count * kColumnByteSeconds);
+    const double cpu_seconds = rating_count * play_seconds * rank_factor +
+                               row_seconds * replica_count + byte_count * kColumnByteSeconds;
+    return EpochCost{byte_count,
+                     cpu_seconds / job.threads_per_worker + byte_count / job.link_bytes_per_second};
   };
   const EpochCost users = estimate(user_bytes, kUserPlaySeconds * replica_count);
   const EpochCost items =
       job.runs_visits
           ? estimate(item_bytes, kItemPlaySeconds)
           : EstimateRingEpoch(job, rating_count * kItemPlaySeconds * rank_factor + row_seconds);
-  return {(users.received_bytes + items.received_bytes) / 2, (users.seconds + items.seconds) / 2};
+  // The sides alternate, and the last epoch solves the users.
+  const double item_share = std::floor(job.epochs / 2.0) / std::max(job.epochs, 1U);
+  return {std::lerp(users.received_bytes, items.received_bytes, item_share),
+          std::lerp(users.seconds, items.seconds, item_share)};
 }
 
 // Returns the CPU time of a core start on the worker that trains the core. `update_seconds` is that
@@ -122,6 +125,23 @@ double EstimateCoreSeconds(const JobSize& size, double update_seconds) {
       EstimateCoreShare(size.rating_count, size.user_count) * size.worker_count;
   return (kCoreEpochCount * core_segments + size.replicas_per_worker) * EstimateHeadShare(size) *
          update_seconds;
+}
+
+// `rating_count` is that of the largest segment.
+double EstimateIngestSeconds(const JobShape& job, double rating_count) {
+  const JobSize& size = job.size;
+  const double input_row_count = rating_count * size.rows.rows_per_pair;
+  const double row_bytes =
+      kShuffledBytesPerRow +
+      (size.rows.user_text_bytes + size.rows.item_text_bytes) * kShuffledTextShare;
+  const int hop_count = (size.worker_count > 1) + (size.worker_count > kMaxDirectWorkerCount);
+  const double received_bytes =
+      input_row_count * row_bytes * hop_count * (1 - 1.0 / size.worker_count) +
+      rating_count * kSegmentBytesPerRating * (size.replicas_per_worker - 1);
+  const double cpu_seconds =
+      input_row_count * kInputRowSeconds + rating_count * kIngestedPairSeconds;
+  return kPhaseSeconds + cpu_seconds / job.threads_per_worker +
+         received_bytes / job.link_bytes_per_second;
 }
 
 }  // namespace
@@ -143,26 +163,22 @@ CostEstimate EstimateCost(const JobShape& job) {
   const double replica_count = size.replicas_per_worker;
 
   const bool solves_sides = GetTraits(job.objective).kernel.has_all_pairs_penalty;
-  const double row_seconds = row_count * kRowSeconds * rank_factor * rank_factor;
+  const double row_seconds =
+      row_count * (solves_sides ? kSolvedRowSeconds : kRowSeconds) * rank_factor * rank_factor;
   const double update_seconds =
       rating_count * rank_factor *
           (solves_sides ? (kUserPlaySeconds + kItemPlaySeconds) / 2 : kUpdateSeconds) +
       row_seconds;
   const EpochCost epoch = solves_sides ? EstimateSolvingEpoch(job, rating_count, row_seconds)
                                        : EstimateRingEpoch(job, update_seconds);
-  const int hop_count = (size.worker_count > 1) + (size.worker_count > kMaxWorkersForOneHop);
-  const double shuffled_bytes = rating_count * (hop_count * kShuffledBytesPerRating +
-                                                (replica_count - 1) * kSegmentBytesPerRating);
   // Each replica writes its own copy; only the missing ones cross the network.
   const double shard_bytes = row_count * row_bytes;
-  const double copied_bytes = shard_bytes * (kVersionCopyCount - replica_count);
+  const double copied_bytes = shard_bytes * (kBlobCopyCount - replica_count);
   return {.training_bytes_sent = epoch.received_bytes * size.worker_count * job.epochs,
-          .ingest_seconds = kPhaseSeconds +
-                            rating_count / kIngestedRatingsPerSecond / job.threads_per_worker +
-                            shuffled_bytes / job.link_bytes_per_second,
+          .ingest_seconds = EstimateIngestSeconds(job, rating_count),
           .train_seconds = (kPhaseSeconds + epoch.seconds) * job.epochs +
                            EstimateCoreSeconds(size, update_seconds) / job.threads_per_worker,
-          .commit_seconds = kPhaseSeconds + shard_bytes * kVersionCopyCount / kDiskBytesPerSecond +
+          .commit_seconds = kPhaseSeconds + shard_bytes * kBlobCopyCount / kDiskBytesPerSecond +
                             copied_bytes / job.link_bytes_per_second};
 }
 

@@ -82,8 +82,7 @@ struct IngestSpec {
   FetchedVersions fetched_versions;
   std::optional<CacheSpec> cache;    // Set on all workers or on none.
   bool keeps_trained_pairs = false;  // Whether to set SegmentData::trained_pairs.
-  // More workers exchange through relays, which saves connections and doubles the bytes.
-  uint32_t max_direct_worker_count = 256;
+  uint32_t max_direct_worker_count = kMaxDirectWorkerCount;
 };
 
 struct IngestResult {

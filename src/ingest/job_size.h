@@ -11,6 +11,9 @@
 
 namespace dsgd {
 
+// More workers ingest through relays, which saves connections and doubles the bytes.
+inline constexpr uint32_t kMaxDirectWorkerCount = 256;
+
 // Returns whether `value` is a multiple of 0.5 up to 16, as stars and most play counts are.
 inline bool IsSmallValue(float value) {
   constexpr float kRounder = 0x1.8p22;  // A sum with it is a multiple of 0.5.

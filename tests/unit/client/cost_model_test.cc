@@ -34,6 +34,7 @@ TEST(CostModelTest, CompactItemsAtLeastHalveTheTraffic) {
 TEST(CostModelTest, WithVisitsStandbysOfPlaysLowerTheBytesAndCostLessThanTheOwner) {
   JobShape job{.size = {25'000'000'000, 400'000'000, 60'000'000, 128, 2048, 40, 1},
                .objective = Objective::kPlays,
+               .epochs = 2,  // One of each side.
                .link_bytes_per_second = 1e12,
                .runs_visits = true};
   const CostEstimate single = EstimateCost(job);
@@ -43,6 +44,28 @@ TEST(CostModelTest, WithVisitsStandbysOfPlaysLowerTheBytesAndCostLessThanTheOwne
   EXPECT_LT(replicated.train_seconds, 2 * single.train_seconds);
   job.runs_visits = false;
   EXPECT_GT(EstimateCost(job).training_bytes_sent, 1.4 * replicated.training_bytes_sent);
+}
+
+TEST(CostModelTest, IngestGrowsWithRepeatedPairsAndTextIds) {
+  JobShape job{.size = {1'000'000'000, 16'000'000, 2'400'000, 128, 512, 16, 3}};
+  const double distinct_seconds = EstimateCost(job).ingest_seconds;
+  job.size.rows.rows_per_pair = 2.5;
+  const double repeated_seconds = EstimateCost(job).ingest_seconds;
+  job.size.rows.user_text_bytes = 36;
+  EXPECT_GT(repeated_seconds, distinct_seconds);
+  EXPECT_GT(EstimateCost(job).ingest_seconds, repeated_seconds);
+}
+
+TEST(CostModelTest, OnlyRelaysDoubleTheShuffledBytes) {
+  // Each worker has one stripe of the same size, and the link takes nearly all the time.
+  const auto estimate_seconds = [](uint32_t worker_count) {
+    const JobSize size{
+        worker_count * uint64_t{1'000'000}, 1000, 1000, 128, worker_count, worker_count};
+    return EstimateCost({.size = size}).ingest_seconds;
+  };
+  const double direct_seconds = estimate_seconds(kMaxDirectWorkerCount);
+  EXPECT_NEAR(estimate_seconds(kMaxDirectWorkerCount / 4) / direct_seconds, 1, 0.02);
+  EXPECT_NEAR(estimate_seconds(kMaxDirectWorkerCount + 1) / direct_seconds, 2, 0.02);
 }
 
 }  // namespace
