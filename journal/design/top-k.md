@@ -4,7 +4,7 @@ Problem: in a trial of a whole nightly run, recommending for all users took 81% 
 documented route was a flat Faiss index, which leaves out nothing: 38% of its top 10 were already played. Inside
 dsgd, validation, `evaluate` and `recommend` each had a top-k of their own, and ordered equal scores differently.
 
-[Performance](../../docs/performance.md#top-k-for-all-users) has the current figures. All here are at rank 128 and k = 10
+[Release 0.4.0's figures](../measurements/release-0.4.0-figures.md#top-k-for-all-users) have the results. All here are at rank 128 and k = 10
 on an AMD EPYC with AVX-512 VNNI. "Busy" is a 32-core machine with a load average of 25 to 75, where repeated
 timings differ by up to 1.5x.
 

@@ -1,8 +1,12 @@
 # Against release 0.5.0
 
 Commit 12058720 against 0.5.0 (bde0fff), in three alternating rounds on one virtual machine with 32 AMD EPYC cores (no AVX-512) that ran nothing else.
-The commands are in [the manual](../../docs/performance.md#against-release-050). Both releases used the newer commit's scripts and generator, and a new cluster for each job or pair of nights.
-Every cell lists the rounds in order. Each job's digest was the same in all rounds.
+Both releases used the newer commit's scripts and generator, and a new cluster for each job or pair of nights.
+Every cell lists the rounds in order. Each job's digest was the same in all rounds. [The release's figures](release-0.6.0-figures.md) are later.
+
+    dsgd generate --days 30 --users 560000 --items 2000000 --seed 151 --output LOG
+    bench/nightly_job.py LOG/train --dsgd DSGD --directory DIRECTORY --cluster-options "--workers 8 --threads 4" --nights 2
+    bench/submit_jobs.py --dsgd DSGD --directory DIRECTORY --workers 16 "synthetic:ratings=400000000,seed=152 --objective plays --validation ..."
 
 **The host was busy, and more so during the runs of 0.5.0.** The virtual CPUs waited 1,090, 1,392 and 652 s for it during those, and 963, 115 and 101 s during the others;
 they used 4,549, 4,566, 6,052 and 2,501, 2,445, 3,614 CPU seconds. So the ratios of the medians probably flatter the newer commit.

@@ -1,6 +1,135 @@
 # The figures of release 0.4.0
 
-[Performance](../../docs/performance.md) has the results.
+The results come first. They are for rank 128 and that release's defaults, which include the core start. [The baseline](baseline.md#against-the-releases) has those of one machine.
+
+## Separate machines
+
+    bench/submit_jobs.py --dsgd DSGD --directory CLUSTER_DIRECTORY --workers N \
+        "synthetic:ratings=ROWS,seed=29 --objective OBJECTIVE --initialization core --validation synthetic:ratings=ROWS,seed=29,split=test"
+
+AMD EPYC virtual machines (Zen 5 with 8 cores, Zen 4 for 128 x 2), five more for the meta nodes, and TLS. The workers generate their input, so no storage is read.
+Traffic passes through tunnels on the machines' own cores, and a machine's speed varies by up to 2x, so compare only within a row: there both releases
+alternated on the same machines. Times are seconds from submit to commit. [Final runs](#final-runs) has the builds, phases, rooflines and the cause of each miss.
+
+| Job | Machines x cores | Seconds | Release 0.3.0 | Quality (0.3.0) | Target |
+|---|---|---|---|---|---|
+| 25B plays of 403M users and 60M items | 40 x 8 | **162**, or 14.8 core-hours | | NDCG@10 .0628 | 20 core-hours, met |
+| 25B plays† | 498 x 2 | **131**, or 37 core-hours | | .0626 | |
+| The same, two neighbours killed† | 500 x 2 | **144, 152** | | .0626, .0633 | 180, met |
+| 6.4B plays | 128 x 2 | **59** | | .0671 | |
+| The same, two neighbours killed | 128 x 2 | **68**; three replicas after 14 | | The same digest | |
+| 2B ratings | 64 x 8 | **18.7, 13.9, 17.3** | 28.0, 29.2, 34.0 | RMSE .5613 (.5599) | 30, met |
+| The same with 1,000 workers, up to 16 per machine | 64 x 8 | **30.4, 28.5** | | The same digest | Twice the row above, met |
+| 2B ratings, cluster A | 8 x 8 | **57, 67, 40** | 138, 127, 71 | The same digest | 45, missed while a machine was slow |
+| The same, a worker killed | 8 x 8 | **44, 42**; three replicas after 20 | | The same digest | 15% more, met: 10% and 6% over 40 |
+| 2B ratings, cluster B | 8 x 8 | **43, 44** | | The same digest | 45, met |
+| The same, a worker killed | 8 x 8 | **53**; three replicas after 17 | | The same digest | 15% more, missed: 21% |
+| 500M ratings, cluster B | 8 x 8 | **11.2, 9.9, 11.1** | 16.3, 18.9, 16.4 | RMSE .5606 (.5596) | 2.5x one machine, missed: 1.4x |
+
+† Measured before the last changes to placement, repair and kernels, with seed 23; the run of 152 s had seed 7 and another cluster.
+
+Each worker must receive every item row that its ratings name, and that falls far more slowly than its share of the ratings: for 25B plays, 500 workers
+exchange 1.8 TB, and 40 exchange 0.33 TB. So the cheapest cluster is the smallest that has the memory, here 32 GB per machine, and one worker per
+machine is fastest. Of the 1,000 workers, 416 train and the others are spares.
+
+Two further figures are from the builds marked †:
+
+- 500M plays of 50M pairs with text ids, 13 GB of Parquet on one SeaweedFS server, take 39 and 39 s on 32 x 2 cores, of which 31 are ingest.
+  `dsgd generate --kind plays --ratings 50000000 --repeats 10 --text-ids` writes them, and the job has `--half-life 30d --validation-fraction 0.01`.
+- With 1,000 workers on 50 machines, the leader's machine uses 0.42 cores when idle and 0.83 during a job, and a small job commits in 0.25 s
+  (`bench/leader_load.py`, one run).
+
+## Against LIBMF
+
+    bench/compare_libmf.py LIBMF_DIRECTORY --directory DIR --ratings 50000000 --threads 8 --max-epochs 8
+
+LIBMF's AVX build; three alternating runs on each of two idle 8-core Zen 5 machines. For an RMSE of 0.5685, LIBMF needs 5 epochs and dsgd 3. The times
+of dsgd include the initialization of its rows, and those of LIBMF do not.
+
+| | LIBMF | dsgd | Speed-up: median (worst) | Target |
+|---|---|---|---|---|
+| Per epoch | 0.85-1.06 s | 0.21-0.28 s | **4.0x** (3.4x) | 5x, missed |
+| To that RMSE | 4.3-5.3 s | 0.64-0.84 s | 6.7x (5.6x) | 4x, met |
+| From text file to saved model | 51-61 s | 2.1-2.8 s | 23x (19x) | 5x, met |
+| Per epoch, 8 local workers with three replicas | 0.85-1.06 s | 1.04-1.27 s | **0.86x** (0.75x) | Above 1x, missed |
+
+`bench/compare_spark.py` compares a local cluster with Spark ALS. It was [last run](spark-comparison.md) for release 0.2.0.
+
+## Ingest against DuckDB
+
+    bench/ingest_events.py DIR 10-integer 10-text 10-text-shuffled
+
+100M events of 10M pairs from Parquet; three alternating runs on such a machine. DuckDB only sums the plays of each pair.
+
+| Log | dsgd | DuckDB | Peak memory: dsgd, DuckDB |
+|---|---|---|---|
+| Integer ids | **1.8-2.1 s** | 3.7-5.3 s | 0.5, 5.0 GB |
+| Text ids | **2.5-3.1 s** | 9.5-14.9 s | 0.5, 13.4 GB |
+| Text ids, in random order | **4.2-4.3 s** | 10.6-11.1 s | 0.8, 13.5 GB |
+
+## Top-k for all users
+
+    bench/compare_top_k.py MODEL --sides user --exclude-rated TRAIN
+
+Top 10 of default models on an idle 8-core Zen 5; medians of three alternating runs, with dsgd's range. dsgd's time is the whole command, which also
+reads the training rows, leaves them out and writes Parquet. For Faiss (`IndexFlatIP`) it is the search alone, scaled up from a sample of the users
+in the first row. The [journal](../design/top-k.md) has the design.
+
+| `--all-users` | Users x items | dsgd | Faiss | Target: 5x |
+|---|---|---|---|---|
+| 50M generated plays | 806K x 120K | 2.4 s (2.3-2.6) | 75 s | 31x, met |
+| MovieLens 20M as plays | 138K x 26K | 0.94 s (0.83-0.94) | 2.9 s | 3.0x, missed |
+| Yelp2018 | 32K x 38K | 0.44 s (0.36-0.45) | 0.99 s | 2.2x, missed |
+| 30Music | 29K x 10K | 0.36 s (0.35-0.41) | 0.27 s | 0.75x, missed |
+
+On the real data sets the command takes under a second, and starting, reading and writing are much of it.
+
+Last measured with release 0.3.0: 2B generated plays (32M x 4.8M) take 31 s (29-67) on 32 cores. Against Spark 4.1.2's `recommendForAllUsers` (`--spark`; target 10x),
+the four rows are 225x, 41x, 26x and 14x. `similar --all-items` on 4 busy cores is 18x Faiss on 959K generated items, 13x on 120K, 3.8x on Yelp2018,
+2.6x on MovieLens 20M, and no faster on 10K items.
+
+**Projection to 400M users and 60M items.** The time depends on how many items the norms rule out, which is 98% on 50M
+generated plays but 13 to 89% on the real ones.
+
+| Assumption | Core-hours |
+|---|---|
+| The time per user at 2B (27 µs), grown in proportion to the items | 37 |
+| 11% of the items are scanned, as on MovieLens 20M, at 0.5 ns per pair | 370 |
+| All items are scanned | 3,300 |
+| Similar items, at the 0.46 ns per pair of 959K items | 460 |
+
+The worst case is 3.3 hours on 1,000 cores, so the search is always exact and has no candidate limit. One client would
+need about 60 GB of memory, and 200 GB in `TMPDIR` to leave out 25B rows; on 32 cores only the first case fits a night.
+
+## Published top-k
+
+    taskset -c 0-2 bench/published_top_k.py
+
+On three one-thread workers of a busy AMD EPYC, publishing a rank-128 model of 100M generated plays takes 1.0 s, and 6.7 s (6.4-6.9)
+with its top 10. Leaving out known items is about 18% of the CPU time. With 1.6M items and a memory limit of 512 MiB, a worker peaks at 439 MiB.
+
+A job of 2B generated plays on 32 x 2 cores commits in 52 s. Publishing it with its top 10 to one SeaweedFS server takes 94 s more, of which
+each worker ranks for 10 to 20 s (one run).
+
+**Projection to 400M users and 60M items on 500 workers.** For the top 10 a worker needs about 2.2 GB, and fetches at most 17 GB
+of items. The ranking takes the core-hours of the table above. [Design](../design/published-top-k.md).
+
+## Cost model
+
+    build/release/project_cost --ratings 25000000000 --workers 475 --threads 2 --epochs 2 --plays --core-start --link-mb 150
+
+This prints the model behind `submit --dry-run`. Its constants were fitted to these same runs, with links assumed to carry 150 MB/s.
+
+| Run | Predicted | Measured median | Error |
+|---|---|---|---|
+| 500M ratings, 8 x 8 | 13 s | 11 s | +19% |
+| 2B ratings, 8 x 8 | 49 s | 44 s | +12% |
+| 2B ratings, 64 x 8 | 12 s | 17 s | -34% |
+| 6.4B plays, 128 x 2 | 63 s | 59 s | +7% |
+| 25B plays, 40 x 8 | 151 s | 162 s | -7% |
+| 25B plays, 498 x 2, earlier build | 98 s | 131 s | -25% |
+
+It leaves out reading the input, faults, and machines or links that are slower than the others.
 
 ## Final runs
 
