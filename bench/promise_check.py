@@ -29,10 +29,12 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 from support.fault_scenario import FaultScenario
 from support.history import MODEL, train_reference
-from support.local_cluster import LocalCluster, wait_until
+from support.local_cluster import LocalCluster, has_exited, wait_until
 from support.progress_trace import count_repeated_sub_epochs
 from support.transfer_clients import TransferClients
 from support.visit_trace import group_by_epoch
@@ -40,7 +42,7 @@ from support.visit_trace import group_by_epoch
 COPY_COUNT = 3  # Of a shard, and of a segment.
 MIN_STRIPED_BYTES = 128 << 10
 MAX_TRAINING_SECONDS_AFTER_PARTITION = 4  # The lease of 3 s, and blocks that had started.
-PROCESS_FAULTS = ["kill", "kill and wipe", "pause"]
+PROCESS_FAULTS = ["kill", "kill and wipe", "pause", "terminate"]
 NODE_FAULTS = [*PROCESS_FAULTS, "partition", "outbound partition"]
 WORKER_FAULTS = [*NODE_FAULTS, "inbound partition", "broken link", "partition from meta nodes"]
 UNPROXIED_WORKER_FAULTS = [*PROCESS_FAULTS, "partition from meta nodes"]
@@ -136,6 +138,7 @@ class RandomFaults:
             for name in self.cluster.list_nodes("worker")
         }
         self._partition_times: dict[str, float] = {}
+        self._terminated_processes: list[psutil.Process] = []
 
     def run_round(self) -> None:
         leader = self.cluster.get_leader()
@@ -235,6 +238,10 @@ class RandomFaults:
         names = [worker for worker, host in self._worker_hosts.items() if host == name] or [name]
         if fault.startswith("kill"):
             self.cluster.kill(*names, wipe=fault == "kill and wipe")
+        elif fault == "terminate":
+            for process in map(self.cluster.get_process, names):
+                process.terminate()
+                self._terminated_processes.append(process)
         elif fault == "pause":
             self.cluster.pause(*names)
         elif fault == "partition from meta nodes":
@@ -272,6 +279,8 @@ class RandomFaults:
         start_time = time.monotonic()
         self.cluster.heal(reset_connections=self.random.random() < 0.5)
         self.cluster.resume(*self.cluster.list_nodes())
+        wait_until(lambda: all(map(has_exited, self._terminated_processes)), "exits after SIGTERM")
+        self._terminated_processes.clear()
         self.cluster.start()
         wait_until(self._is_recovered, "the cluster to recover", interval=0.3)
         self.recovery_seconds.append(time.monotonic() - start_time)
