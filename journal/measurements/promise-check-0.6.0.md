@@ -49,7 +49,7 @@ In seed 602, all links stalled at once for about three minutes, and leaders resi
 | P2 | An export equals the files of `dsgd train`. A list has only committed digests. No read is older than a version that was seen before it started | 924 exports, all successful; 921 lists, and 3 that timed out after 3 s |
 | P3 | The ledger has every block once in each epoch. Traces have one owner per segment, and one trainer per part of a column | 150 jobs |
 | P4 | No pass runs in two attempts, also across a suspension. At most one sub-epoch is repeated, by the status and by the traces | 135 jobs |
-| P4 | The new version exports while failures last. After the recovery each shard is on three disks, and in three racks where there were racks | 124 exports; 257 counts of a version |
+| P4 | The new version exports right after its commit, in some nights before the failures have ended. After the recovery each shard is on three disks, and in three racks where there were racks | 124 exports; 257 counts of a version |
 | P5 | A cut-off meta node accepts no job and lists no version. A cut-off worker trains nothing after its lease | 40 requests; 16 checks of traces |
 | P6 | The digest and metrics equal those of `dsgd train`, along the whole chain of warm starts | 124 nights; 17 jobs of higher priority |
 | P7 | The epochs of a night without faults send under 100 KB on the channels `ingest` and `repair` | 18 nights |
@@ -63,7 +63,7 @@ The comparison of `model.json` leaves out `previous_version_ndcg_at_10` and the 
 | Two stages of eviction | With room for the version only after the segments, the snapshots stayed and the next night reused them. With less, all 8 workers evicted both, and the next night read every day. Every digest was right |
 | No handover while the leader is cut off | All 60 workers exited with code 0 before their grace period ended, after the leader had resigned. No version was lost |
 | The checkpoints' clock | After an ingest of 55 s, with an interval of 4 s, the first shard appeared 3.6 s after the job was seen training. Three power cuts, each with two lost disks, lost at most 3.7 s |
-| Deferred repairs | **Barely reached.** One job committed with three under-replicated segments. Its digest was right, and it exported while both workers were still down |
+| Deferred repairs | **Barely reached.** One job committed with three under-replicated segments. Its digest and its export were right |
 | Restoration | With five or all eight workers away, also with a new leader or repeated restarts, the version exported from its publication and kept its known items. It gave them up only after the disks were lost |
 | Catalog format 2 | A request id of 0.5.0 returned its job after the upgrade. Release 0.5.0 then got no leader and deleted no blob, and 0.6.0 promoted its candidate afterwards |
 
@@ -117,5 +117,5 @@ The last three have since been made strict. A second reading confirmed that: a l
 ## Not tested
 
 Several machines, more than 20 workers, and nights of over 700,000 plays. Nights on S3 under faults, lost unsynced writes, and clock skew. Faults during an upgrade.
-A run of `bench/promise_check.py` on build C was stopped for lack of time, before its history was checked.
+A run of `bench/promise_check.py` on build C was stopped for lack of time, before its first fault.
 A suspended job whose input changes. The new plan of speeds was only exercised by the nights above. The earlier testers' scripts were not repeated on B or C, except the market's.
