@@ -1,5 +1,6 @@
 """Faults in the middle of an item epoch of plays, whose blocks are trained once."""
 
+import math
 from collections import Counter
 from itertools import groupby
 from operator import itemgetter
@@ -62,7 +63,9 @@ def test_two_workers_die(start_scenario, second_victim):
     scenario.cluster.kill("worker-1", second_victim, wipe=True)
     status = scenario.check_promises(job_id)
     assert len(list_generations(scenario, job_id, pass_index)) > 1
-    assert status["max_sub_epochs_repeated"] <= sum_lost_blocks(scenario, job_id) <= GRID_SIZE
+    # A part of a column can lose a fraction of a block, and the status rounds up.
+    lost_sub_epochs = math.ceil(sum_lost_blocks(scenario, job_id) / GRID_SIZE)
+    assert status["max_sub_epochs_repeated"] <= lost_sub_epochs <= 1
 
 
 def test_a_paused_trainer_wakes_after_its_eviction(start_scenario):
