@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import functools
+import os
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +16,8 @@ from scipy.sparse import csr_array
 
 Split = tuple[pd.DataFrame, pd.DataFrame]
 Floats = NDArray[np.float32]
+
+MAX_THREAD_COUNT = 8  # Each thread holds the scores of 128 users for all items.
 
 
 def renumber_ids(split: Split) -> Split:
@@ -52,8 +56,8 @@ class Ranker:
 
     def compute_ndcg(self, users: Floats, items: Floats) -> float:
         cutoff = len(self.discounts)
-        total = 0.0
-        for batch in np.array_split(self.sample, len(self.sample) // 128 + 1):
+
+        def sum_ndcgs(batch: NDArray[np.int64]) -> float:
             scores = users[batch] @ items.T
             scores[self.train[batch].nonzero()] = -np.inf
             best = np.argpartition(scores, -cutoff, axis=1)[:, -cutoff:]
@@ -61,8 +65,11 @@ class Ranker:
             test = self.test[batch]
             is_hit = np.take_along_axis(test.toarray(), np.take_along_axis(best, order, 1), 1)
             ideal = self.discounts.cumsum()[np.diff(test.indptr).clip(max=cutoff) - 1]
-            total += (is_hit @ self.discounts / ideal).sum()
-        return total / len(self.sample)
+            return float((is_hit @ self.discounts / ideal).sum())
+
+        batches = np.array_split(self.sample, len(self.sample) // 128 + 1)
+        with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_THREAD_COUNT)) as pool:
+            return sum(pool.map(sum_ndcgs, batches)) / len(self.sample)
 
     def compute_popularity_ndcg(self) -> float:
         counts = self.train.sum(axis=0).astype(np.float32)[:, None]
