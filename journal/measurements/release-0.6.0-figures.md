@@ -38,6 +38,32 @@ The recent chart has .0098 to .0100. Markets 1 to 16 follow, in units of .0001. 
 **Seed 2 recommends no new item.** `dsgd train` on the generator's log chose trend exponents of 0.25, 0 and 0.25 for the cold job. Its validation at 0 and 0.25 was .01946 and .01975, .01950 and .01967, and .01930 and .01975,
 and [a gain must exceed its standard error](../design/item-trends.md). That round also has the only losses in a market, of up to 11%.
 
+### After the items' equal norms
+
+Commit 14256e20 starts the five epochs from items of equal norms, so the series was repeated on another machine. The digests of 0.5.0 were those of the first series, so its models were not scored again.
+
+| Commit 14256e20 | Cold: 0.5.0 | Cold: now | Next night: 0.5.0 | Next night: now |
+|---|---|---|---|---|
+| Total, s | 84.6, 72.3, 69.6 | 27.1, 27.6, 25.7 | 88.4, 76.4, 72.7 | 17.9, 17.8, 19.8 |
+| Ingest | 22.8, 20.8, 20.0 | 12.8, 13.3, 12.9 | 24.6, 20.6, 19.9 | 3.2, 3.2, 3.3 |
+| Training | 60.4, 50.0, 48.2 | 9.6, 9.6, 9.8 | 62.7, 54.3, 51.2 | 11.7, 11.8, 16.1 |
+| Commit | 1.4, 1.5, 1.5 | 4.6, 4.7, 3.0 | 1.2, 1.5, 1.6 | 3.0, 2.8, 0.4 |
+| Busy CPU seconds | 2,371, 2,073, 1,962 | 607, 636, 632 | 2,386, 2,122, 2,000 | 394, 394, 410 |
+| Steal, s | 51, 4, 1 | 0, 1, 1 | 62, 1, 1 | 0, 0, 0 |
+| Next-day NDCG@10 | | .01994, .01984, .01990 | | .01973, .01967, .01992 |
+| Light users | | .0139, .0136, .0137 | | .0138, .0139, .0136 |
+| New items | | .0210, .0213, .0217 | | **0**, **0**, .0215 |
+
+    cold   now    211 169 182 228 219 142 169 242 184 155 176 300 155 195 262 262
+                  209 167 184 229 221 145 170 237 181 158 180 310 160 195 263 262
+                  210 166 186 231 220 143 173 240 180 154 189 311 157 186 262 264
+    night  now    211 163 183 235 201 148 171 200 205 163 196 293 190 145 180 278
+                  210 164 185 235 194 150 164 187 200 162 207 296 191 149 169 269
+                  210 166 183 232 198 150 167 243 203 152 185 335 185 161 281 286
+
+Two nights recommend no new item, presumably for the same reason; their exponents were not printed. They have the only losses in a market, 1% and 6% in market 8.
+The commit takes up to three times as long as that of 0.5.0, which was not examined.
+
 ## Every feature
 
 Commit bd789a0a, with `--users 5000 --seed 173` (small) and `--users 1000000 --seed 174` (large), in seconds. The virtual CPUs waited 123 s for the host in the first round of 0.5.0, and at most 17 s in the others.
@@ -126,6 +152,13 @@ Reading the model takes 0.26 s more. [An earlier run](against-release-0.5.0.md#r
 No setting gains more than a third, so the package now writes up to 64 files of at least 2^20 rows in parallel. The cost is that an error's row number is relative to its file, whose name has the offset.
 On three busy cores, staging those plays fell from 3.6, 2.7, 2.7 s to 1.1, 1.1, 1.5 s, and the ratings from 1.1, 1.1, 1.0 s to 0.5, 0.5, 0.6 s.
 
+On the idle 32 cores, with the large input and commit 14256e20, in seconds:
+
+| `dsgd.train` | 0.5.0, DataFrame | Now, with `MAX_FILE_COUNT = 1` | Now, DataFrame | 0.5.0, CLI | Now, CLI |
+|---|---|---|---|---|---|
+| Plays | 8.70, 8.49, 8.78 | 8.39, 8.81, 8.38 | **2.90, 2.83, 2.84** | 2.24, 1.81, 1.85 | 1.61, 1.46, 1.60 |
+| Ratings | 4.72, 4.64, 4.62 | 4.77, 4.82, 4.69 | **2.27, 2.15, 2.28** | 2.01, 1.53, 1.54 | 1.61, 1.53, 1.58 |
+
 ## The regression: top-k
 
 Ranking all users took 1.3 times as long as with 0.5.0, and all items 1.4 times. The guess was the search's new masks for `--group-items`. But the executable of 0.5.0 is just as slow on the new model:
@@ -136,4 +169,10 @@ Ranking all users took 1.3 times as long as with 0.5.0, and all items 1.4 times.
 | Of commit 190857c1, with 5 epochs | 3.19, 3.13, 3.23 | 2.38, 2.19, 2.51 |
 | The same with `--epochs 8` | 2.79, 2.47, 2.74 | 1.62, 1.44, 1.77 |
 
-So the [search's bounds](../design/top-k.md) probably rule out fewer items of a model with the short schedule; the scanned share was not counted. The search was left as it is.
+So the [search's bounds](../design/top-k.md) probably rule out fewer items of a model with the short schedule; the scanned share was not counted. The search was left as it is, and the items' equal norms did not change the gap:
+
+| CLI, large input, s | 0.5.0 | Commit 14256e20 |
+|---|---|---|
+| publish top | 2.54, 2.83, 2.76 | 3.86, 3.98, 4.07 |
+| all users | 2.32, 2.46, 2.51 | 3.25, 3.00, 3.20 |
+| all items | 1.47, 1.56, 1.44 | 2.21, 2.06, 2.33 |
