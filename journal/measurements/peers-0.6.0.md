@@ -96,3 +96,45 @@ Its AVX build, against A. Load 87 to 89. For an RMSE of 0.5686 LIBMF needs 5 epo
 | Per epoch | 1.06, 1.26, 1.24 | 0.24, 0.29, 0.29 | 4.3 (4.3); the target of 5 is missed | 1.57, 1.61, 1.46 | 0.79 (0.68); the target of 1 is missed |
 | To that RMSE | 5.3, 6.3, 6.2 | 0.73, 0.88, 0.86 | 7.2 (7.2) | 4.7, 4.8, 4.4 | 1.3 (1.1) |
 | From text to saved model | 58, 60, 59 | 2.7, 2.8, 2.9 | 21 (20) | 9.0, 9.3, 8.8 | 6.4 (6.4) |
+
+## Spark ALS
+
+    compare() { bench/compare_spark.py SPARK_PYTHON --directory DIR --no-search --spark-options='--memory 24g' "$@"; }
+    compare --objective ratings --spark-iterations 3 --dsgd-epochs 2
+    compare --objective plays --spark-iterations 2 --dsgd-epochs 4
+
+Spark 4.1.2 in local mode with 8 blocks, against B on 8 local workers with three replicas: 20M generated rows, from Parquet to saved factors. Spark has [the settings of the earlier comparison](spark-comparison.md), and was not tuned again.
+
+| | Spark: quality, seconds | dsgd: quality, seconds | Speed-up: median (worst) | Load |
+|---|---|---|---|---|
+| Ratings, RMSE | .5950: 224, 223, 235 | .5856: 4.8, 4.7, 4.8 | 47 (47); the target is 30 | 62 to 264 |
+| Plays, NDCG@10 | .0868: 148, 142, 144 | .0987: 5.1, 4.4, 4.1 | 32 (29); the target is 10 | 264 down to 21 |
+
+During the runs on ratings, quality runs used the same cores at idle priority. The earlier 128x and 61x were on 32 cores, of which Spark used half, so they are not comparable.
+
+## Faiss
+
+    bench/compare_top_k.py MODEL --sides user --exclude-rated TRAIN
+
+Faiss 1.10.0's `IndexFlatIP` against B, for the top 10 of all users. Load 15 to 21. dsgd's time is the whole command. Faiss's is the search alone, scaled up from 33,360 users in the first row. Scores agree to 1e-6.
+
+| Seconds | Users x items | dsgd | Faiss | Ratio of medians; the target is 5 |
+|---|---|---|---|---|
+| 50M generated plays | 806k x 120k | 1.98, 1.84, 1.85 | 100, 102, 101 | 55 |
+| MovieLens 20M | 138k x 26k | 0.69, 0.62, 0.68 | 3.52, 2.98, 3.75 | 5.2 |
+| Yelp | 32k x 38k | 0.45, 0.44, 0.43 | 1.34, 1.29, 1.29 | 2.9, missed |
+| 30Music | 29k x 10k | 0.38, 0.35, 0.32 | 0.38, 0.35, 0.35 | 1.0, missed |
+
+## DuckDB
+
+    bench/ingest_events.py DIR 10-integer 10-text
+
+100M events of 10M pairs from Parquet. DuckDB 1.5.1 only sums the plays of each pair; dsgd's ingest is that of A. Load 15 to 62. The script prints the range of its three runs.
+
+| Log | dsgd: seconds, CPU seconds, peak memory | DuckDB |
+|---|---|---|
+| Integer ids | 2.4-3.3, 16-17, 0.5 GB | 4.2-4.7, 21-22, 5.0 GB |
+| Text ids | 4.3-5.2, 29-31, 0.5 GB | 12.2-19.2, 61-67, 13.4 GB |
+
+**The lead over DuckDB is smaller than [for 0.4.0](release-0.4.0-figures.md#ingest-against-duckdb):** by the fastest runs 1.8 and 2.8 times, against 2.1 and 3.8. That was another machine, and the releases
+were not alternated, so it is open whether ingest has become slower. The log in random order was not measured.
