@@ -38,8 +38,11 @@ A cache had a flipped bit, or a file that was truncated, zeroed, extended, delet
 |---|---|---|---|---|---|---|
 | A, 601 | 11 | 20 | 2,745 (1) | 33 | 14 | 0 |
 | B, 602 | 10, two per host | 14, of which 7 SIGTERM | 2,136 (31) | 32 | 16 | 0 |
+| The release's code, 701 | 10 | 44, of which 4 SIGTERM | 3,573 (0) | 55 | 21 | 0 |
+| The same, 702 | 10, two per host | 33, of which 4 SIGTERM | 2,802 (18) | 45 | 21 | 0 |
 
 In seed 602, all links stalled at once for about three minutes, and leaders resigned in turn. The proxy's thread was runnable and got 5% of a CPU. The cluster continued by itself after that thread's priority was raised.
+A second such tester ran the last two rows. In seed 702 the recovery from killing all nodes took 123 s, with nine resignations, at a load average near 275. Connections between all nodes failed meanwhile, as in 602, but the cause was not confirmed.
 
 ## Results of the nights
 
@@ -114,8 +117,10 @@ The verdicts are from reading the changes, on build A.
 
 The last three have since been made strict. A second reading confirmed that: a lost checkpoint now needs three failed disks, and a new check refuses a resumption from an older one.
 
+The second tester reviewed three later changes. The ranges of seeds that now run four at a time are as strict, and `test_regional_market.py` is stricter.
+`test_two_workers_die` had compared sub-epochs, which are rounded up, with blocks, and failed when half a block was lost. Its new assertion accepts only that further case.
+
 ## Not tested
 
 Several machines, more than 20 workers, and nights of over 700,000 plays. Nights on S3 under faults, lost unsynced writes, and clock skew. Faults during an upgrade.
-A run of `bench/promise_check.py` on build C was stopped for lack of time, before its first fault.
 A suspended job whose input changes. The new plan of speeds was only exercised by the nights above. The earlier testers' scripts were not repeated on B or C, except the market's.
