@@ -96,6 +96,24 @@ def test_only_the_committed_trend_has_the_held_out_day(tmp_path, options):
     assert ndcgs[1] == pytest.approx(ndcgs[0], rel=0.1)
 
 
+@pytest.mark.parametrize("options", [["--refit"], SAMPLE], ids=str)
+@pytest.mark.parametrize("age", [0, 1])
+def test_dislikes_raise_no_trend(tmp_path, options, age):
+    rows = create_genre_log(3000, 1000, 120_000, LAST_DAY + 1).assign(plays=1)
+    disliked = pd.MultiIndex.from_product([range(0, 3000, 5), range(980, 1000)])
+    disliked = disliked.difference(pd.MultiIndex.from_frame(rows[["user_id", "item_id"]]))
+    dislikes = disliked.to_frame(False, ["user_id", "item_id"]).assign(
+        time=pd.Timestamp(format_day(LAST_DAY - age)), plays=-1
+    )
+    scales = []
+    for name, table in {"plain": rows, "disliked": pd.concat([rows, dislikes])}.items():
+        table.to_parquet(tmp_path / f"{name}.parquet", index=False)
+        job = [*NIGHT, *options, "--value-column=plays", "--trend-exponent=1"]
+        items = train_model(tmp_path / f"{name}.parquet", tmp_path / name, *job)[1]
+        scales.append(items.trend_scale.loc[980:] / items.trend_scale.loc[:979].median())
+    assert (scales[1] / scales[0]).max() < 1.05
+
+
 def test_fold_ins_refreshes_and_warm_starts_use_the_trained_vectors(log, tmp_path):
     results = []
     for exponent in (0, 1):

@@ -39,6 +39,10 @@ class ListMerger {
     reader.ReadBytes(bits.GetReadByteCount());
     for (ByteReader others(reader.ReadBytes(reader.ReadUint32())); !others.IsAtEnd();)
       AddItem(others.ReadCountedId());
+    for (ByteReader dislikes(reader.ReadBytes(reader.ReadUint32())); !dislikes.IsAtEnd();) {
+      const CountedId item = dislikes.ReadCountedId();
+      added_dislike_counts_[FindListedItem(item.id)] += item.count;
+    }
     if (!reader.IsAtEnd()) {
       BitReader recencies(reader.GetRemainingBytes());
       for (const uint32_t index : std::span(merged_.indices).subspan(merged_.list_offsets.back()))
@@ -48,9 +52,7 @@ class ListMerger {
     }
     while (!added_items.IsAtEnd()) {
       const CountedId item = added_items.ReadCountedId();
-      const auto index = table_.Find(item.id, item.id.ComputeHash(hash_key_));
-      RequireValid(index.has_value(), kIngestSubject, "added item");
-      sums_[*index].added_count += item.count;
+      sums_[FindListedItem(item.id)].added_count += item.count;
     }
     merged_.list_offsets.push_back(merged_.indices.size());
   }
@@ -69,11 +71,19 @@ class ListMerger {
       merged_.recencies.push_back(sums_[index].recency);
       merged_.added_counts.push_back(sums_[index].added_count);
     }
+    for (const auto [index, count] : added_dislike_counts_)
+      merged_.added_dislike_counts[ranks[index]] = count;
     for (uint32_t& index : merged_.indices) index = ranks[index];
     return std::move(merged_);
   }
 
  private:
+  uint32_t FindListedItem(const IdView& id) const {
+    const auto index = table_.Find(id, id.ComputeHash(hash_key_));
+    RequireValid(index.has_value(), kIngestSubject, "added item");
+    return *index;
+  }
+
   void ReadSharedItems(uint32_t source, ByteReader& reader) {
     uint32_t remaining_count = reader.ReadUint32();
     if (remaining_count == 0) return;
@@ -106,7 +116,8 @@ class ListMerger {
   const SharedIds& shared_;
   const uint64_t hash_key_;
   IdTable table_;
-  std::vector<ListedCounts> sums_;  // By index in table_.
+  std::vector<ListedCounts> sums_;                                // By index in table_.
+  absl::flat_hash_map<uint32_t, uint64_t> added_dislike_counts_;  // Likewise.
   MergedItems merged_ = {.list_offsets = {0}};
 };
 
@@ -160,6 +171,8 @@ void ItemListWriter::WriteList(ByteWriter& list) {
   list.Commit(bits.GetEnd());
   list.AppendUint32(other_items_.size());
   list.AppendBytes(other_items_.GetBytes());
+  list.AppendUint32(added_dislikes_.size());
+  list.AppendBytes(added_dislikes_.GetBytes());
   recencies.insert(recencies.end(), other_recencies_.begin(), other_recencies_.end());
   if (std::ranges::all_of(recencies, std::logical_not())) return;
   bits = BitWriter(list.Reserve(recencies.size() * kMaxPackedItemBytes));

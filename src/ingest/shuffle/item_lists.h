@@ -3,6 +3,7 @@
 // worker of the stripe that has the bucket's index.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <hwy/base.h>
 
 #include <cstdint>
@@ -48,8 +49,8 @@ struct SharedIds {
 // Encodes one list: a 32-bit count and that many shared items as bit-coded counts, a 32-bit size
 // and that many bytes of counted ids for the other items' added pairs, a 32-bit count and that many
 // items as gaps and bit-coded counts, a 32-bit size and that many bytes of counted ids for the
-// items whose id or count is too large for that, and the bit-coded recency of each listed item
-// unless all are 0.
+// items whose id or count is too large for that, the same for the counts of added dislikes, and the
+// bit-coded recency of each listed item unless all are 0.
 class ItemListWriter {
  public:
   // Call it for none or all of the items in the source's bitmap of SharedIds, in that order. An
@@ -57,6 +58,10 @@ class ItemListWriter {
   void AppendSharedItem(ListedCounts counts) { shared_items_.push_back(counts); }
   // Appends any other item, in any order.
   void AppendItem(const IdView& id, ListedCounts counts);
+  // `count` of the added pairs of a listed item have no positive value.
+  void AppendAddedDislikes(const IdView& id, uint64_t count) {
+    added_dislikes_.AppendCountedId(id, count);
+  }
   void WriteList(ByteWriter& list);
 
  private:
@@ -65,6 +70,7 @@ class ItemListWriter {
   ByteWriter other_items_;
   std::vector<uint64_t> other_recencies_;
   ByteWriter added_items_;
+  ByteWriter added_dislikes_;
 };
 
 struct MergedItems {
@@ -72,12 +78,16 @@ struct MergedItems {
   uint64_t CountPairs(size_t item) const { return counts[item] + added_counts[item]; }
   // `adds_later_pairs` says whether the added pairs are those from validation_after on.
   RecencySums GetRecencySums(size_t item, bool adds_later_pairs) const {
-    return {counts[item], recencies[item], adds_later_pairs ? added_counts[item] : 0};
+    if (!adds_later_pairs) return {counts[item], recencies[item]};
+    const auto dislikes = added_dislike_counts.find(item);
+    return {counts[item], recencies[item],
+            added_counts[item] - (dislikes == added_dislike_counts.end() ? 0 : dislikes->second)};
   }
 
   IdColumn ids;  // In (hash, id) order. A shared id may be in no list.
   std::vector<uint64_t> counts;
   std::vector<uint64_t> added_counts;
+  absl::flat_hash_map<uint32_t, uint64_t> added_dislike_counts;  // By item, if not 0.
   std::vector<uint64_t> recencies;
   std::vector<bool> is_old;  // In any list.
   // For each record of the input lists, in order, its index in `ids`.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <iterator>
+#include <mutex>
 #include <ranges>
 #include <utility>
 
@@ -13,6 +15,9 @@ namespace {
 
 constexpr size_t kPrefetchDistance = 32;
 constexpr uint32_t kFlagMask = ListedCounts::kValidationFlag | ListedCounts::kOldFlag;
+
+// Only such pairs raise a trend.
+bool IsPositive(ItemValue pair) { return pair.value > 0; }
 
 void AddAtomically(uint32_t& counter, uint32_t count) {
   std::atomic_ref(counter).fetch_add(count, std::memory_order_relaxed);
@@ -74,8 +79,7 @@ void SegmentItems::SumField(std::span<const RatingGroup* const> groups, uint32_t
       codes[addition.item] = static_cast<uint8_t>(code);
       if (code > UINT8_MAX) AddAtomically(counts[addition.item].*field, UINT8_MAX + 1);
     };
-    const auto add_pairs = [&, codes](std::span<const ItemValue> pairs, uint16_t addend,
-                                      uint16_t flag) {
+    const auto add_pairs = [&, codes](auto&& pairs, uint16_t addend, uint16_t flag) {
       size_t next = position;
       for (const ItemValue pair : pairs) {
         __builtin_prefetch(&codes[pair.item], 1);
@@ -105,6 +109,7 @@ ItemSet SegmentItems::CountRatings(std::span<const RatingGroup* const> groups, E
   });
   Counts* const counts = counts_.data();
   std::atomic<bool> has_recent_pairs = false;
+  std::mutex dislikes_mutex;
   SumField(groups, &Counts::training_code, kFlagMask, executor,
            [&](const RatingGroup& group, uint32_t user, const auto& add_pairs) {
              const std::span<const ItemValue> added = group.added.GetRatings(user);
@@ -116,7 +121,12 @@ ItemSet SegmentItems::CountRatings(std::span<const RatingGroup* const> groups, E
              add_pairs(training.subspan(recent_count), ListedCounts::kTrainingUnit,
                        ListedCounts::kOldFlag);
              add_pairs(group.validation.GetRatings(user), 0, ListedCounts::kValidationFlag);
-             for (const ItemValue pair : added) AddAtomically(counts[pair.item].added_count, 1);
+             for (const ItemValue pair : added) {
+               AddAtomically(counts[pair.item].added_count, 1);
+               if (IsPositive(pair)) continue;
+               const std::scoped_lock lock(dislikes_mutex);
+               ++added_dislike_counts_[pair.item];
+             }
            });
   ItemSet rated_items(counts_.size());
   VisitRanges(executor, counts_.size(), [&](size_t first, size_t end) {
@@ -129,8 +139,10 @@ ItemSet SegmentItems::CountRatings(std::span<const RatingGroup* const> groups, E
            [](const RatingGroup& group, uint32_t user, const auto& add_pairs) {
              const UserTraits& traits = group.traits[user];
              const auto recent = group.training.GetRatings(user).first(traits.recent_count);
-             add_pairs(recent.first(traits.latest_count), kLatestPairWeight, 0);
-             add_pairs(recent.subspan(traits.latest_count), kRecentPairWeight, 0);
+             const auto positive =
+                 std::views::filter([](ItemValue pair) { return IsPositive(pair); });
+             add_pairs(recent.first(traits.latest_count) | positive, kLatestPairWeight, 0);
+             add_pairs(recent.subspan(traits.latest_count) | positive, kRecentPairWeight, 0);
            });
   return rated_items;
 }
@@ -163,6 +175,12 @@ void SegmentItems::WriteList(uint32_t bucket, std::span<const uint32_t> shared_i
   const IdColumn ids = dictionary_->CopyIds(other_items);
   for (size_t index = 0; const Counts counts : GatherCounts(other_items))
     writer.AppendItem(ids[index++], counts.Widen());
+  std::vector<uint32_t> disliked_items;
+  std::ranges::copy_if(items, std::back_inserter(disliked_items),
+                       [&](uint32_t item) { return added_dislike_counts_.contains(item); });
+  const IdColumn disliked_ids = dictionary_->CopyIds(disliked_items);
+  for (size_t index = 0; const uint32_t item : disliked_items)
+    writer.AppendAddedDislikes(disliked_ids[index++], added_dislike_counts_.at(item));
   writer.WriteList(list);
 }
 

@@ -1,6 +1,8 @@
 // The items that the users of one worker have rated, with their counts.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -52,7 +54,8 @@ class SegmentItems {
   std::vector<Counts> GatherCounts(std::span<const uint32_t> items) const;
 
   const SharedIdTable* dictionary_;
-  Array<Counts> counts_;  // By dictionary index.
+  Array<Counts> counts_;                                          // By dictionary index.
+  absl::flat_hash_map<uint32_t, uint32_t> added_dislike_counts_;  // Likewise, if not 0.
   ItemOrder order_;
 };
 

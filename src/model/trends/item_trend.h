@@ -8,16 +8,17 @@
 
 namespace dsgd {
 
-// The weights of a pair in its item's recency, by the time of its first row. An older one has 0.
+// The weights of a pair in its item's recency, by the time of its first row. An older one has 0,
+// and so has one whose value is not positive.
 inline constexpr uint32_t kRecentPairWeight = 1;  // From PairRules::recent_since on.
 inline constexpr uint32_t kLatestPairWeight = 8;  // From PairRules::latest_since on.
 inline constexpr uint32_t kLaterPairWeight = 16;  // From PairRules::validation_after on.
 
 // Of one item, or of all.
 struct RecencySums {
-  uint64_t pair_count = 0;  // Without those that only the held-out rows have.
-  uint64_t recency = 0;     // The sum of the weights of those pairs.
-  uint64_t later_pair_count = 0;
+  uint64_t pair_count = 0;        // Without those that only the held-out rows have.
+  uint64_t recency = 0;           // The sum of the weights of those pairs.
+  uint64_t later_pair_count = 0;  // Only those with a positive value.
 };
 
 // The trend is 2^(level / kTrendLevelsPerOctave).
