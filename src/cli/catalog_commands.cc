@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/timestamp.h"
@@ -16,22 +17,56 @@ namespace {
 // timeout of other calls.
 constexpr int kCopyTimeoutFactor = 4;
 
-void CreateCatalog(ApiClient& client, const Output& output) {
-  const Json result = client.Send({.method = "POST",
-                                   .path = "/v1/cluster/create",
-                                   .timeout = client.GetTimeout() * kWaitTimeoutFactor});
+// Empty meta nodes look the same whether they are new or lack their volumes. So a marker beside
+// cluster.json records that the cluster has had a catalog.
+void CreateCatalog(const ClusterArguments& cluster, const Output& output) {
+  const std::unique_ptr<ApiClient> client = cluster.Connect();
+  const Milliseconds timeout = client->GetTimeout() * kWaitTimeoutFactor;
+  const std::string marker_path = cluster.config_path + ".created";
+  Json result = {{"created", false}};
+  if (std::filesystem::exists(marker_path)) {
+    try {
+      client->Send({.path = "/v1/models", .timeout = timeout});
+    } catch (const Error& error) {
+      if (error.GetCode() != ErrorCode::kConflict) throw;
+      throw Error(ErrorCode::kConflict,
+                  "this cluster has had a catalog, so none was created; to give that catalog up, "
+                  "delete {} and repeat the command. The leader reports: {}",
+                  marker_path, error.what());
+    }
+  } else {
+    result = client->Send({.method = "POST", .path = "/v1/cluster/create", .timeout = timeout});
+    // There is none for a link, such as /dev/stdin, or in a read-only directory.
+    if (std::filesystem::is_regular_file(std::filesystem::symlink_status(cluster.config_path)))
+      std::ofstream(marker_path) << "`dsgd cluster create` has run for this cluster.\n";
+  }
   output.Print(result, result.at("created") ? "Created the catalog."
                                             : "The catalog exists; nothing was changed.");
+}
+
+// Returns "" unless `path` is a backup.
+std::string ReadBackupCatalogId(const std::string& path) {
+  if (!std::filesystem::is_regular_file(path)) return "";
+  const auto skip_records = [](int depth, Json::parse_event_t, Json&) { return depth < 2; };
+  const Json backup = Json::parse(ReadConfigFile(path), skip_records, /*allow_exceptions=*/false);
+  return backup.is_object() ? backup.value("catalog_id", "") : "";
 }
 
 void BackUpCatalog(const std::string& path, ApiClient& client, const Output& output) {
   const Json backup = client.Send(
       {.path = "/v1/cluster/backup", .long_poll = client.GetTimeout() * kCopyTimeoutFactor});
+  const std::string catalog_id = backup.at("catalog_id");
+  if (const std::string id = ReadBackupCatalogId(path); !id.empty() && id != catalog_id) {
+    throw Error(ErrorCode::kConflict,
+                "{} is a backup of catalog {}, but the cluster has catalog {}; nothing was "
+                "changed. Restore that backup, or move it away",
+                path, id, catalog_id);
+  }
   WritePrivateFile(path, backup.dump() + "\n");
   SyncPath(std::filesystem::absolute(path).parent_path());
   const size_t record_count = backup.at("records").size();
   output.Print({{"output", path},
-                {"catalog_id", backup.at("catalog_id")},
+                {"catalog_id", catalog_id},
                 {"created_at", FormatTimestamp(backup.at("created_at_ms").get<int64_t>())},
                 {"record_count", record_count}},
                fmt::format("Wrote {} records to {}.", record_count, path));
@@ -57,8 +92,10 @@ void RestoreCatalog(const RestoreArguments& arguments, ApiClient& client, const 
 }  // namespace
 
 void AddCatalogCommands(CLI::App& group) {
-  AddApiCommand(group, "create", "Create the catalog of a new cluster, once its meta nodes run",
-                CreateCatalog);
+  const auto cluster = std::make_shared<ClusterArguments>();
+  cluster->AddOptions(
+      AddCommand(group, "create", "Create the catalog of a new cluster, once its meta nodes run",
+                 [cluster](const Output& output) { CreateCatalog(*cluster, output); }));
   const auto path = std::make_shared<std::string>();
   AddApiCommand(group, "backup", "Write the catalog of jobs and versions to a file",
                 BindArguments(BackUpCatalog, path))

@@ -46,6 +46,7 @@ def test_a_restore_recovers_from_the_loss_of_all_meta_disks(create_cluster, tmp_
         cluster.kill(*cluster.list_nodes("meta"), wipe=True)
         cluster.start_nodes(*cluster.list_nodes("meta"))
         if is_created:
+            cluster.delete_creation_marker()
             cluster.run("cluster", "create")
             cluster.wait_until_live(*cluster.list_nodes("meta"))
         cluster.run("cluster", "restore", tmp_path / "backup", "--cluster-timeout", 60)
@@ -53,6 +54,33 @@ def test_a_restore_recovers_from_the_loss_of_all_meta_disks(create_cluster, tmp_
         assert cluster.export_digest("m") == digest
         job = cluster.run_job(3)
         assert job["version"] > lost_job["version"] and job["job_id"] > lost_job["job_id"]
+
+
+def test_a_backup_never_replaces_that_of_another_catalog(create_cluster, tmp_path):
+    command = ("cluster", "backup", "--output")
+    path = tmp_path / "backup"
+    with create_cluster() as cluster:
+        path.touch()
+        cluster.run(*command, path)
+        digest = cluster.run_job(1)["digest"]
+        cluster.run(*command, path)
+        content = path.read_bytes()
+        cluster.kill(*cluster.list_nodes("worker"))
+        cluster.kill("meta-0", wipe=True)
+        cluster.start_nodes("meta-0")
+        cluster.delete_creation_marker()
+        cluster.run("cluster", "create")
+        result = cluster.run(*command, path, "--cluster-timeout=60", expected_exit_code=1)
+        assert "is a backup of catalog" in result.stderr
+        assert path.read_bytes() == content
+
+        cluster.start_nodes(*cluster.list_nodes("worker"))
+        wait_until(lambda: cluster.get_status()["warnings"], "a worker of the lost catalog")
+        result = cluster.run(*command, tmp_path / "new", expected_exit_code=1)
+        assert "belongs to catalog" in result.stderr
+        cluster.run("cluster", "restore", path, "--cluster-timeout=60")
+        cluster.wait_until_live(*cluster.list_nodes())
+        assert cluster.export_digest("m") == digest
 
 
 def test_a_restore_into_another_cluster_reuses_no_number(create_cluster, tmp_path):

@@ -35,6 +35,7 @@ def test_workers_refuse_the_leader_of_another_catalog(create_cluster, tmp_path, 
         other.get_data_directory("meta-0").rename(meta_directory)
 
     cluster.start_nodes(*cluster.list_nodes())
+    cluster.delete_creation_marker()
     assert cluster.run_json("cluster", "create") == {"created": not is_foreign}
     for name in cluster.list_nodes("worker"):
         cluster.wait_for_log(name, MISMATCH)
@@ -50,6 +51,19 @@ def test_workers_refuse_the_leader_of_another_catalog(create_cluster, tmp_path, 
     assert cluster.export_digest("m") == digest
 
 
+def test_create_refuses_meta_nodes_without_their_volumes(create_cluster, tmp_path):
+    """No worker runs, so no node knows of the catalog."""
+    cluster = create_cluster()
+    with cluster:
+        cluster.run_job(1)
+    cluster.get_data_directory("meta-0").rename(tmp_path / "volume")
+    cluster.start_nodes("meta-0")
+    assert "has had a catalog" in cluster.run("cluster", "create", expected_exit_code=1).stderr
+    assert NO_CATALOG in cluster.run("submit", *JOB, "--model=m", expected_exit_code=1).stderr
+    cluster.delete_creation_marker()
+    assert cluster.run_json("cluster", "create") == {"created": True}
+
+
 def test_a_meta_node_that_lost_only_etcd_creates_no_catalog(create_cluster, tmp_path):
     cluster = create_cluster()
     with cluster:
@@ -57,6 +71,7 @@ def test_a_meta_node_that_lost_only_etcd_creates_no_catalog(create_cluster, tmp_
     etcd_directory = cluster.get_data_directory("meta-0") / "meta"
     etcd_directory.rename(tmp_path / "volume")
     cluster.start_nodes(*cluster.list_nodes())
+    cluster.delete_creation_marker()
     assert MISMATCH in cluster.run("cluster", "create", expected_exit_code=1).stderr
     assert NO_CATALOG in cluster.run("model", "list", expected_exit_code=1).stderr
     cluster.close()
@@ -232,6 +247,7 @@ def test_shards_that_are_moved_back_without_their_catalog_are_kept(create_cluste
     for name in cluster.list_nodes():
         cluster.get_data_directory(name).rename(tmp_path / name)
     cluster.has_catalog = False
+    cluster.delete_creation_marker()
     with cluster:
         for path in blobs:
             (tmp_path / "worker-0/blobs" / path.name).rename(path)

@@ -1,6 +1,7 @@
 """A small cluster for tests of the catalog's identity, backup and restore."""
 
 import json
+from pathlib import Path
 
 from support.local_cluster import wait_until
 from support.meta_recovery import RecoveryCluster
@@ -13,6 +14,10 @@ class CatalogCluster(RecoveryCluster):
         super().__init__(directory, meta_count, worker_count)
         self.configure()
         (self.directory / "logs").mkdir(exist_ok=True)
+
+    def delete_creation_marker(self):
+        """Lets `cluster create` run as with a copy of cluster.json that it has never used."""
+        Path(f"{self.cluster_file}.created").unlink()
 
     def list_worker_blobs(self):
         return set(self.directory.glob("worker-*/blobs/*.blob"))

@@ -28,7 +28,9 @@ void RegisterCatalogRoutes(HttpServer& server, CoordinatorGateway& gateway,
   server.AddRoute("POST", "/v1/cluster/create", [call_term](const HttpRequest&) {
     return HttpResponse::FromJson(call_term(&CatalogTerm::Create, {}));
   });
-  server.AddRoute("GET", "/v1/cluster/backup", [call_term](const HttpRequest&) {
+  server.AddRoute("GET", "/v1/cluster/backup", [&gateway, call_term](const HttpRequest&) {
+    // A catalog that the leader refuses to use must not replace a backup.
+    gateway.Call(&Coordinator::ListModels);
     const auto backup = std::make_shared<CatalogBackup>();
     call_term([backup](CatalogTerm& leader_term,
                        const Reply& reply) { leader_term.BackUp(backup, reply); },

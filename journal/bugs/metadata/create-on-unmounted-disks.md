@@ -1,0 +1,19 @@
+# `cluster create` on unmounted disks gave a catalog that acknowledged jobs
+
+**Found by** an independent tester (a language model).
+
+**Symptom.** While no worker ran, as between two nights, the new catalog acknowledged a job, which vanished when the volumes were back.
+
+**Cause.** Empty meta nodes look the same whether they are new or lack their volumes, and only a worker could object.
+
+**Fix.** The evidence must be outside those disks. `cluster create` leaves `cluster.json.created`, and with that file it creates nothing. An operator who gives up a catalog deletes it.
+
+| Option | Result |
+|---|---|
+| Acknowledge no job until a worker has joined | New spot workers join any catalog, and a first job could no longer precede its workers |
+| A marker beside `node.json` | That directory is read-only in Kubernetes and under the systemd unit |
+| `cluster init` writes a file that `create` consumes | It would also protect existing clusters, but `create` would fail with every copy of `cluster.json` |
+
+**Limit.** A copy of `cluster.json` that `create` has never used, or a piped one, has no marker. No node or file then has any evidence of the earlier catalog.
+
+**Test.** `test_create_refuses_meta_nodes_without_their_volumes`.
