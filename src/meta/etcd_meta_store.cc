@@ -19,23 +19,6 @@ constexpr std::string_view kZeroByte("\0", 1);
 constexpr std::string_view kChunkSeparator("\0\0", 2);
 constexpr std::string_view kEscapedZeroByte("\0\1", 2);
 
-// etcd rejects such transactions on every retry, which would block the queue for ever.
-void CheckWrites(const std::vector<MetaWrite>& writes) {
-  DSGD_CHECK(writes.size() <= kMaxWritesPerTransaction, "{} writes", writes.size());
-  size_t byte_count = 0;
-  for (const MetaWrite& write : writes) {
-    DSGD_CHECK(write.key.size() <= kMaxKeyBytes, "a key of {} bytes", write.key.size());
-    byte_count += write.key.size() + (write.value ? write.value->size() : 0);
-    if (!write.value || write.is_prefix) continue;
-    for (const MetaWrite& other : writes) {
-      const bool overlaps =
-          other.is_prefix ? write.key.starts_with(other.key) : write.key == other.key;
-      DSGD_CHECK(&write == &other || !overlaps, "two writes cover key {}", write.key);
-    }
-  }
-  DSGD_CHECK(byte_count <= kMaxCommitBytes, "{} bytes", byte_count);
-}
-
 // Escapes zero bytes, so that the chunks of a key directly follow it and no other key is between.
 std::string EscapeKey(const std::string& data_prefix, std::string_view key) {
   return data_prefix + absl::StrReplaceAll(key, {{kZeroByte, kEscapedZeroByte}});

@@ -15,6 +15,8 @@ namespace dsgd {
 using KeyValueMap = std::map<std::string, std::string>;
 
 struct MetaWrite {
+  size_t GetByteCount() const;
+
   std::string key;
   std::optional<std::string> value;  // An empty optional deletes the key.
   bool is_prefix = false;            // Deletes every key that starts with `key`.
@@ -23,6 +25,10 @@ struct MetaWrite {
 inline constexpr size_t kMaxWritesPerTransaction = 100;
 inline constexpr size_t kMaxCommitBytes = 8 << 20;
 inline constexpr size_t kMaxKeyBytes = 2048;
+
+// Applies the limits of MetaStore::Commit. Only the size can depend on a user's data, so it throws
+// kInvalidInput, and the other limits abort.
+void CheckWrites(const std::vector<MetaWrite>& writes);
 
 // The store as one leader sees it, for one term. Methods and callbacks run on the event loop.
 //
@@ -40,7 +46,8 @@ class MetaStore {
   // Applies `writes` (at most 100, on distinct keys, of at most 8 MB) atomically and durably. A key
   // has at most 2048 bytes, and no written key may be under a prefix that the call deletes. With
   // no writes it confirms that this node was still the leader after the call, which makes a read
-  // of the leader's own state linearizable.
+  // of the leader's own state linearizable. Throws as CheckWrites does, without any effect, so a
+  // caller that changes its state first must have measured the writes.
   virtual void Commit(std::vector<MetaWrite> writes, std::function<void()> on_committed) = 0;
 
   // Reads the keys that start with `prefix`.

@@ -331,6 +331,13 @@ def test_a_job_reports_its_side_files(shared_cluster, tmp_path):
     assert f'skipped 2 side file(s) without rows, such as "{path}/README.md"' in status["warnings"]
 
 
+def test_the_side_files_of_all_inputs_have_one_warning(shared_cluster, tmp_path):
+    paths = [write_files(tmp_path / name, {"a.csv": CSV, "a.csv.md5": b"0"}) for name in "abc"]
+    status = shared_cluster.run_json("submit", *paths, "--model=many-side-files", "--wait")
+    warnings = [warning for warning in status["warnings"] if "side file" in warning]
+    assert warnings == [f'skipped 3 side file(s) without rows, such as "{paths[0]}/a.csv.md5"']
+
+
 def test_too_many_inputs_are_refused_with_advice(shared_cluster):
     paths = [f"/{index:0250}" for index in range(4300)]
     result = shared_cluster.run("submit", *paths, "--model=many-inputs", expected_exit_code=2)

@@ -151,6 +151,25 @@ TEST(Priority, AnEarlierJobOfTheSameModelInheritsIt) {
       });
 }
 
+TEST(Priority, AQueuedJobIsNotPassedByOneThatReplacesItsWarmStart) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForJob();
+        script.SubmitJob(1);
+        const Json queued = script.SubmitJob(2);
+        const Json urgent = script.SubmitJob(3);
+        EXPECT_THAT(urgent.value("waiting_reason", ""), HasSubstr("warm-starts from model m"));
+        EXPECT_EQ(WaitForFinalStatus(script, urgent).at("version"), 2);
+        EXPECT_EQ(WaitForFinalStatus(script, queued).at("warm_start").at("version"), 1);
+      },
+      [](Scenario& scenario) {
+        scenario.jobs.front().request.model = "m";
+        AddScriptedJob(scenario, "other", 5);
+        AddScriptedJob(scenario, "derived", 0).warm_start = {.model = "m"};
+        AddScriptedJob(scenario, "m", 1);
+      });
+}
+
 // The second and third job start from the first one's version. The fourth retires that version.
 TEST(Priority, AWarmStartKeepsItsVersionThroughRetentionAndALeaderChange) {
   ExpectScriptToPass(

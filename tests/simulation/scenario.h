@@ -120,6 +120,7 @@ struct Scenario {
   uint32_t thread_count = 1;
   uint32_t column_part_count = 1;
   uint64_t memory_limit_bytes = UINT64_MAX;
+  std::optional<std::string> expected_job_error;  // A part of the error of a job that may fail.
   bool needs_memory_of_all_workers = false;  // An ingest on fewer may restart without a failure.
   uint64_t segment_cache_bytes = UINT64_MAX;
   // By worker, repeated as needed. If empty, the speeds are unknown.

@@ -277,6 +277,8 @@ class Simulation {
   // Every fault ends, so a job may fail only for one of these reasons.
   void CheckFailure(const std::string& job_id, const StoredJob& job) {
     const std::string error = job.final_status.at("error");
+    if (scenario_.expected_job_error && error.find(*scenario_.expected_job_error) != error.npos)
+      return;
     if (error == "cancelled" && clients_.WasCancelled(job_id))
       return record_.CountPath("cancelled job");
     // A scenario's warm starts name their own model, so they start cold if it has no version.

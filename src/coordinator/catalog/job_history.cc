@@ -54,6 +54,10 @@ Json SummarizeStatus(Json status) {
   return status;
 }
 
+size_t CountStatusBytes(const Json& status) {
+  return EncodeRecord(status).size() + EncodeRecord(SummarizeStatus(status)).size();
+}
+
 JobHistory::JobHistory(MetaStore& store, const KeyValueMap& snapshot) : store_(store) {
   LoadRecords(snapshot, kSummaryPrefix, [this](const Json& record) {
     FinishedJob job = DecodeFinishedJob(record);
@@ -68,6 +72,11 @@ JobHistory::JobHistory(MetaStore& store, const KeyValueMap& snapshot) : store_(s
 
 void JobHistory::AddJob(FinishedJob job, std::vector<MetaWrite>& writes) {
   const std::string job_id = job.id;
+  // The end of a job must be recorded. Only a job that has failed can have such a status.
+  if (CountStatusBytes(job.status) > kMaxVariableRecordBytes) {
+    job.status = SummarizeStatus(std::move(job.status));
+    job.status["warnings"] = Json::array();
+  }
   writes.push_back({GetArchivedStatusKey(job_id), EncodeRecord(job.status)});
   newest_status_ = job.status;
   job.status = SummarizeStatus(std::move(job.status));

@@ -32,6 +32,9 @@ struct FinishedJob {
 // Returns a job status without the fields that grow with the epochs or the workers.
 Json SummarizeStatus(Json status);
 
+// Returns the bytes that the final status of a job takes in its transaction.
+size_t CountStatusBytes(const Json& status);
+
 class JobHistory {
  public:
   JobHistory(MetaStore& store, const KeyValueMap& snapshot);

@@ -212,14 +212,18 @@ std::set<std::string> JobQueue::ListSuspendedDatasetIds() const {
 JobQueue::Job& JobQueue::AddJob(QueuedJob record) {
   Job& job = queue_[record.sequence];
   job = {std::move(record)};
-  job.version_pins = sources_.PinVersions(job);
-  const JobRequest& request = job.request;
-  const bool follows_source = request.warm_start && !job.has_reserved_warm_start;
-  scheduler_.AddJob({.id = job.id,
-                     .priority = request.priority,
-                     .model = request.model,
-                     .source_model = follows_source ? request.warm_start->model : ""});
+  scheduler_.AddJob({.id = job.id, .priority = job.request.priority, .model = job.request.model});
+  UpdateSources(job);
   return job;
+}
+
+// A warm start is protected by the order of the jobs until its version is decided, and then by a
+// pin.
+void JobQueue::UpdateSources(Job& job) {
+  job.version_pins = sources_.PinVersions(job);
+  const auto& source = job.request.warm_start;
+  const bool is_undecided = source && !job.has_reserved_warm_start && !job.is_started;
+  scheduler_.SetSourceModel(job.id, is_undecided ? source->model : "");
 }
 
 void JobQueue::KeepSuspendedState(Job& job, RunState state) const {
@@ -344,11 +348,12 @@ void JobQueue::StartNextJob() {
   Job& job = queue_.at(FindUnfinished(*job_id)->sequence);
   try {
     if (!job.is_started && !sources_.SelectVersions(job)) return;
+    CheckRecordBytes("the request with its baseline", job.Encode().GetByteCount());
   } catch (const Error& error) {
     return FailJob(job, error.what());
   }
   job.is_suspended = false;
-  job.version_pins = sources_.PinVersions(job);
+  UpdateSources(job);
   running_job_ = &job;
   scheduler_.GrantWorkers(job.id);
   const std::string stored_state = job.suspended_state ? EncodeRunState(*job.suspended_state) : "";
@@ -397,11 +402,16 @@ void JobQueue::CreateRun(const std::string& stored_state) {
 void JobQueue::HandleRunResult(const JobRunResult& result) {
   JobStatus status = GetStatus(*running_job_);
   finished_run_ = std::move(run_);
-  if (result.suspended_state) return SuspendJob(*result.suspended_state);
+  std::string error = result.error;
+  try {
+    if (result.suspended_state) return SuspendJob(*result.suspended_state);
+    if (error.empty()) return StoreModel(result, status);
+  } catch (const Error& size_error) {
+    error = size_error.what();
+  }
   if (result.shard_missing_since)
     failed_wait_ = {running_job_->ListSourceVersions(), *result.shard_missing_since};
-  if (result.error.empty()) return StoreModel(result, std::move(status));
-  status.SetFailed(AppendWaitingReason(result.error.substr(0, kMaxErrorBytes), status));
+  status.SetFailed(AppendWaitingReason(error.substr(0, kMaxErrorBytes), status));
   FinishJob(*running_job_, status, {});
 }
 
@@ -409,11 +419,12 @@ void JobQueue::HandleRunResult(const JobRunResult& result) {
 // deletion is how an operator resolves the loss of a shard.
 void JobQueue::SuspendJob(const RunState& state) {
   Job& job = *running_job_;
+  CheckRecordBytes("the suspended job", job.Encode().GetByteCount() + state.ByteSizeLong());
   const bool has_yielded = scheduler_.RevokeWorkers();
   MetaWrite run_write{GetRunKey(job.id)};
   if (has_yielded && !HasTrained(state) && !job.ListSourceVersions().empty()) {
     JobSources::UndoSelection(job);
-    job.version_pins = sources_.PinVersions(job);
+    UpdateSources(job);
   } else {
     job.is_suspended = true;
     KeepSuspendedState(job, state);
@@ -464,18 +475,23 @@ void JobQueue::StoreModel(const JobRunResult& result, JobStatus status) {
       .keep_versions = job.request.keep_versions};
   if (job.request.publish) candidate.publication = job.request.CreatePublicationRequest();
   std::ranges::copy(result.gate_warnings, std::back_inserter(metadata.metrics.warnings));
+  if (result.gate_refusal) {
+    status.SetFailed(result.gate_refusal->substr(0, kMaxErrorBytes));
+    status.progress = metadata.metrics;
+  } else {
+    status.SetCommitted(metadata);
+  }
+  CheckRecordBytes("the model's description",
+                   VersionCatalog::GetStoredBytes(candidate.version) + CountStatusBytes(status));
   std::vector<MetaWrite> writes;
   if (result.gate_refusal) {
     versions_.GetCandidates().AddCandidate(std::move(candidate), writes);
-    status.SetFailed(result.gate_refusal->substr(0, kMaxErrorBytes));
-    status.progress = metadata.metrics;
     return FinishJob(job, status, std::move(writes),
                      {{"state", "available"}, {"digest", metadata.digest}});
   }
   const ModelVersion& version =
       versions_.AddVersion(std::move(candidate.version), candidate.keep_versions, writes);
   if (candidate.publication) transfers_.AddJobPublication(version, *candidate.publication, writes);
-  status.SetCommitted(metadata);
   status.version = version.number;
   FinishJob(job, status, std::move(writes));
 }

@@ -79,6 +79,7 @@ class JobQueue {
   };
 
   Job& AddJob(QueuedJob record);
+  void UpdateSources(Job& job);
   void KeepSuspendedState(Job& job, RunState state) const;
   const Job* FindUnfinished(const std::string& job_id) const;
   std::optional<std::string> FindRepeatedRequest(const QueuedJob& job) const;
@@ -92,9 +93,10 @@ class JobQueue {
   void SkipLostTrainedPairs();
   void CreateRun(const std::string& stored_state);
   void HandleRunResult(const JobRunResult& result);
+  // Both throw as CheckRecordBytes does, before they change anything.
   void SuspendJob(const RunState& state);
-  void CommitStop(std::vector<MetaWrite> writes, const std::string& message, bool has_workers);
   void StoreModel(const JobRunResult& result, JobStatus status);
+  void CommitStop(std::vector<MetaWrite> writes, const std::string& message, bool has_workers);
   void FailJob(const Job& job, const std::string& error);
   void FinishJob(const Job& job, const JobStatus& status, std::vector<MetaWrite> writes,
                  const Json& candidate = {});

@@ -534,6 +534,11 @@ class JobRun::State {
     is_busy_ = true;
     next.set_max_sub_epochs_repeated(attempt_->counters.GetMaxRepeatedSubEpochs(next));
     writes.push_back({GetRunKey(spec_->job_id), EncodeRunState(next)});
+    try {
+      CheckWrites(writes);
+    } catch (const Error& error) {
+      return Apply(JobFailure{error.what()});
+    }
     context_.store.Commit(std::move(writes), scope_.Bind([this, next = std::move(next),
                                                           on_committed = std::move(on_committed)] {
       state_ = next;

@@ -15,14 +15,17 @@ constexpr const char* kLacksTrainedPairsField = "lacks_trained_pairs";  // Of Qu
 
 bool JobSources::SelectVersions(QueuedJob& job) const {
   auto& warm_start = job.request.warm_start;
+  const auto recent_metrics = ListRecentMetrics(versions_, job.request);
+  if (!recent_metrics || (warm_start && !versions_.RequestManifest(
+                                            warm_start->model, warm_start->version.value_or(0)))) {
+    return false;
+  }
   // A model's first job starts cold, so that the same request serves every night.
   if (warm_start && warm_start->model == job.request.model && !warm_start->version &&
       versions_.FindNewest(job.request.model) == nullptr) {
     warm_start.reset();
   }
   if (warm_start) {
-    if (!versions_.RequestManifest(warm_start->model, warm_start->version.value_or(0)))
-      return false;
     job.has_selected_warm_start |= !warm_start->version;
     try {
       if (!job.has_reserved_warm_start)
@@ -31,8 +34,6 @@ bool JobSources::SelectVersions(QueuedJob& job) const {
       throw Error(error.GetCode(), "cannot warm start: {}", error.what());
     }
   }
-  const auto recent_metrics = ListRecentMetrics(versions_, job.request);
-  if (!recent_metrics) return false;
   const ModelVersion* newest = versions_.FindNewest(job.request.model);
   if (newest != nullptr && job.request.quality_gate.max_regression)
     job.compared_version = newest->number;
@@ -121,7 +122,12 @@ Json JobSources::DescribeBaseline(const QueuedJob& job) const {
     return Json::object();
   }
   const ModelVersion& version = versions_.GetVersion(job.request.model, job.compared_version);
-  return {{"version", version.number}, {"metadata", version.metadata_text}};
+  // The gate reads none of the parts that have no bound on their size.
+  ModelMetadata metadata = version.ParseMetadata();
+  metadata.metrics.history.clear();
+  metadata.metrics.warnings.clear();
+  metadata.dataset.input_warnings.clear();
+  return {{"version", version.number}, {"metadata", Json(metadata).dump()}};
 }
 
 // Throws kNotFound if the version was deleted before it was pinned.

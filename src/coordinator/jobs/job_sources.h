@@ -16,8 +16,8 @@ class JobSources {
   JobSources(VersionCatalog& versions, VersionRestorer& restorer, const BlobDirectory& blobs)
       : versions_(versions), restorer_(restorer), blobs_(blobs) {}
 
-  // Decides the versions and sets is_started. Returns false until the catalog has read their
-  // manifests. Throws Error if the warm start's version does not exist.
+  // Decides the versions and sets is_started. Returns false, and leaves `job` unchanged, until the
+  // catalog has read their manifests. Throws Error if the warm start's version does not exist.
   bool SelectVersions(QueuedJob& job) const;
   static void UndoSelection(QueuedJob& job);
   // Retention and promotions do not delete the job's versions while the result exists.

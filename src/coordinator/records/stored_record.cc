@@ -1,7 +1,6 @@
 #include "coordinator/records/stored_record.h"
 
-#include <algorithm>
-#include <span>
+#include <utility>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -50,12 +49,26 @@ void LoadRecords(const KeyValueMap& values, const std::string& prefix,
   }
 }
 
+void CheckRecordBytes(std::string_view subject, size_t byte_count) {
+  if (byte_count <= kMaxVariableRecordBytes) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "{} is too large: it takes {} bytes in the catalog, and the limit is {}", subject,
+              byte_count, kMaxVariableRecordBytes);
+}
+
 void CommitInBatches(MetaStore& store, const std::vector<MetaWrite>& writes) {
-  for (size_t first = 0; first < writes.size(); first += kMaxWritesPerTransaction) {
-    const auto batch =
-        std::span(writes).subspan(first, std::min(writes.size() - first, kMaxWritesPerTransaction));
-    store.Commit({batch.begin(), batch.end()}, [] {});
+  std::vector<MetaWrite> batch;
+  size_t byte_count = 0;
+  for (const MetaWrite& write : writes) {
+    if (batch.size() == kMaxWritesPerTransaction ||
+        byte_count + write.GetByteCount() > kMaxCommitBytes) {
+      store.Commit(std::exchange(batch, {}), [] {});
+      byte_count = 0;
+    }
+    batch.push_back(write);
+    byte_count += write.GetByteCount();
   }
+  if (!batch.empty()) store.Commit(std::move(batch), [] {});
 }
 
 }  // namespace dsgd

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/json.h"
@@ -31,7 +32,15 @@ std::optional<Value> ReadNullable(const Json& record, const char* key) {
   return record[key].get<Value>();
 }
 
-// Commits independent writes in as many transactions as the store's limit requires.
+// The share of a transaction for the records whose size depends on a user's data. The rest is for
+// those of bounded size.
+inline constexpr size_t kMaxVariableRecordBytes = kMaxCommitBytes - (1 << 20);
+
+// Throws kInvalidInput, naming `subject`, if its records exceed that share. Call it before the
+// state in memory changes.
+void CheckRecordBytes(std::string_view subject, size_t byte_count);
+
+// Commits independent writes in as many transactions as the store's limits require.
 void CommitInBatches(MetaStore& store, const std::vector<MetaWrite>& writes);
 
 }  // namespace dsgd

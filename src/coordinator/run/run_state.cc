@@ -55,7 +55,7 @@ std::string EncodeRunState(RunState state) {
   constexpr size_t kMaxProgressBytes = 8 << 10;
   if (state.progress_json().size() > kMaxProgressBytes) {
     Json progress = ParseJsonText(state.progress_json());
-    for (const char* key : {"history", "groups"}) progress.erase(key);
+    for (const char* key : {"history", "groups", "warnings"}) progress.erase(key);
     state.set_progress_json(progress.dump());
   }
   return state.SerializeAsString();

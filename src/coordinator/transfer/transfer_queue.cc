@@ -479,12 +479,7 @@ void TransferQueue::CommitImport(Transfer& transfer, std::vector<MetaWrite>& wri
                         .metadata_text = metadata.dump(),
                         .shards = model.shards,
                         .imported_shard_digest = shard_list_digest};
-  if (const size_t size = VersionCatalog::GetStoredBytes(imported);
-      size > kMaxImportedManifestBytes) {
-    throw Error(ErrorCode::kInvalidInput,
-                "model.json is too large: it takes {} bytes in the catalog, and the limit is {}",
-                size, kMaxImportedManifestBytes);
-  }
+  CheckRecordBytes("model.json", VersionCatalog::GetStoredBytes(imported));
   const ModelVersion& version = versions_.AddVersion(std::move(imported), std::nullopt, writes);
   transfer.version = version.number;
   transfer.digest = version.digest;

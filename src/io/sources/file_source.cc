@@ -181,14 +181,12 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
   RunRequestsInParallel(inputs.size(), [&](size_t index) {
     plans[index] = PlanAndSampleInput(listed_inputs[index], spec);
   });
+  std::vector<std::string> side_files;
   for (size_t input_index = 0; input_index < inputs.size(); ++input_index) {
     const InputFiles& input = listed_inputs[input_index];
     auto& [layout, descriptors, samples] = plans[input_index];
     AddInputLayout(layout, is_validation, listing);
-    if (!input.side_files.empty()) {
-      listing.warnings.push_back(fmt::format("skipped {} side file(s) without rows, such as {:?}",
-                                             input.side_files.size(), input.side_files.front()));
-    }
+    std::ranges::copy(input.side_files, std::back_inserter(side_files));
     listing.changed_at_ms =
         std::max(listing.changed_at_ms, FindLastChangeMs(inputs[input_index], input));
     std::vector<std::string> previous_locations;
@@ -220,6 +218,10 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
       previous_locations.push_back(file.path());
       AppendSplits(std::move(descriptor), samples.at(file.extension()), is_validation, listing);
     }
+  }
+  if (!side_files.empty()) {
+    listing.warnings.push_back(fmt::format("skipped {} side file(s) without rows, such as {:?}",
+                                           side_files.size(), side_files.front()));
   }
 }
 

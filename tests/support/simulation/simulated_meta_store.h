@@ -59,6 +59,7 @@ class SimulatedMetaStore : public MetaStore {
   uint64_t GetTerm() const override { return term_; }
 
   void Commit(std::vector<MetaWrite> writes, std::function<void()> on_committed) override {
+    CheckWrites(writes);
     ScheduleOperation(
         [&etcd = etcd_, writes = std::move(writes), on_committed = std::move(on_committed)] {
           etcd.ApplyWrites(writes);

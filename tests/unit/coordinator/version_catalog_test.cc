@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "coordinator/jobs/job_sources.h"
 #include "model/shard.h"
 #include "unit/coordinator/storage_cluster.h"
 
@@ -194,6 +195,20 @@ TEST_F(VersionCatalogTest, ANewLeaderReadsOlderManifestsLaterAndRequestedOnesFir
   const Json versions = GetVersions().ListVersions("m");
   EXPECT_THAT(GetVersions().ListKnownVersions("m", 2), ElementsAre(versions[99], versions[100]));
   for (const Digest& shard : shards) EXPECT_THAT(cluster.ListIntactCopies(shard), SizeIs(3));
+}
+
+TEST_F(VersionCatalogTest, AJobThatWaitsForAManifestHasSelectedNoWarmStart) {
+  for (const char* text : {"a", "b", "c"}) CommitVersion(text);
+  cluster.etcd.max_latency = 1s;
+  cluster.ElectLeader("meta-1");
+  StorageCluster::Leader& leader = *cluster.leader;
+  VersionRestorer restorer(cluster.processes.at("meta-1").loop, leader.store, leader.membership,
+                           leader.blobs, leader.versions, leader.snapshot, [] {});
+  QueuedJob job{.request = {.model = "m"}};
+  job.request.warm_start = {.model = "m"};
+  job.request.quality_gate.max_regression = 0.05;
+  ASSERT_FALSE(JobSources(leader.versions, restorer, leader.blobs).SelectVersions(job));
+  EXPECT_EQ(job.request.warm_start.value().version, std::nullopt);
 }
 
 TEST_F(VersionCatalogTest, AddsTheSummariesThatAnEarlierReleaseDidNotStore) {
