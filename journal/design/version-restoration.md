@@ -19,9 +19,9 @@ None of the first three was built.
 - **Only shards without a holder are rebuilt.** Each part's footer has the model's digest, and a checksum of its rows, side and stripe, so it is verified alone. The manifest changes
   only once the new shards are durable.
 - **No holder is ever declared gone for good.** A restoration starts after 10 s with a worker in service, and ends if the holders return. A needless one costs a read of the directory.
-  The version's known items, which no directory has, are [forgotten only once no worker is absent](../bugs/storage/restoration-forgets-known-items.md).
+  The version's known items are [published beside the directory, and never forgotten](../bugs/storage/version-loses-trained-pairs.md).
 - **Locations have their own records, by digest.** The records of transfers are forgotten after 4,000. The digest also covers rollbacks, and makes an import of a moved directory restore the version.
-- **It is not a transfer.** A stored request would need cancellation and retention, while a new leader finds the loss again in the inventories. A failed round is repeated after 10 s, doubling to 320 s.
+- **It is not a transfer.** A stored request would need cancellation and retention, while a new leader finds the loss again in the inventories. A failed round is repeated after 10 s, doubling to 320 s unless a reader waits.
 - **A job ends its ingest, and waits without memory.** An ingest excludes large transfer tasks, so each would otherwise wait for the other. The run's state has a digest of the shards that its ingest
   fetches, so that a new leader notices a replacement too.
 - **Old versions yield** to those that a reader waits for, and to queued transfers.

@@ -63,7 +63,7 @@ class BlobDirectory::State {
 
   ReleaseHandle AddReference(std::vector<Digest> digests, ReferenceKind kind) {
     references_.ChangeCounts(digests, kind, +1);
-    ReleaseHandle query = kind == ReferenceKind::kVersion ? nullptr : collector_.AddQuery(digests);
+    ReleaseHandle query = IsVersionReference(kind) ? nullptr : collector_.AddQuery(digests);
     return MakeReleaseHandle(
         scope_.Bind([this, digests = std::move(digests), kind, query = std::move(query)] {
           references_.ChangeCounts(digests, kind, -1);
@@ -230,12 +230,13 @@ ReleaseHandle BlobDirectory::AddWriterReference(std::vector<Digest> digests, siz
 }
 
 ReleaseHandle BlobDirectory::AddVersionReference(std::vector<Digest> digests,
-                                                 int64_t committed_at_ms) {
+                                                 int64_t committed_at_ms, bool is_optional) {
   for (const Digest& digest : digests) {
     BlobEntry& blob = state_->GetIndex().GetOrAddBlob(digest);
     blob.committed_at_ms = std::max(blob.committed_at_ms, committed_at_ms);
   }
-  return state_->AddReference(std::move(digests), ReferenceKind::kVersion);
+  return state_->AddReference(
+      std::move(digests), is_optional ? ReferenceKind::kOptionalVersion : ReferenceKind::kVersion);
 }
 
 ReleaseHandle BlobDirectory::AddCheckpointReference(std::vector<Digest> digests) {

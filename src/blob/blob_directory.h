@@ -37,9 +37,11 @@ class BlobDirectory {
   bool HaveExtraCopies(const std::vector<Digest>& digests) const;
 
   // For the shards of a committed version, which are located and repaired as the inventories
-  // arrive. `committed_at_ms` orders the versions in a handover.
+  // arrive. `committed_at_ms` orders the versions in a handover. If `is_optional`, a blob
+  // without any copy does not count as under-replicated.
   [[nodiscard]] ReleaseHandle AddVersionReference(std::vector<Digest> digests,
-                                                  int64_t committed_at_ms = 0);
+                                                  int64_t committed_at_ms = 0,
+                                                  bool is_optional = false);
 
   // Until the returned handle is released, the repair of versions' shards that still have two
   // copies leaves most of their holders' links to a job.

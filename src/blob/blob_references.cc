@@ -8,16 +8,17 @@ void BlobReferences::ChangeCounts(const std::vector<Digest>& digests, ReferenceK
     BlobEntry& blob = index_.GetOrAddBlob(digest);
     blob.reference_count += change;
     if (kind == ReferenceKind::kUrgent) blob.urgent_reference_count += change;
-    if (kind == ReferenceKind::kVersion) blob.version_reference_count += change;
+    if (IsVersionReference(kind)) blob.version_reference_count += change;
+    if (kind == ReferenceKind::kOptionalVersion) blob.optional_reference_count += change;
     if (kind == ReferenceKind::kCheckpoint) {
       blob.checkpoint_reference_count += change;
       repair_.UpdateCheckpointBlob(digest, blob);
     }
     blob.was_referenced = true;
-    blob.was_version_shard |= kind == ReferenceKind::kVersion;
+    blob.was_version_shard |= IsVersionReference(kind);
     blob.deletion_due.reset();
     // A version's shard leaves the jobs' schedule, which checkpoints can delay indefinitely.
-    if (kind != ReferenceKind::kVersion && change < 0) blob.replication_due.reset();
+    if (!IsVersionReference(kind) && change < 0) blob.replication_due.reset();
     if (blob.urgent_reference_count == 0) blob.writer_count = 0;
     Review(digest, blob);
   }
@@ -26,7 +27,9 @@ void BlobReferences::ChangeCounts(const std::vector<Digest>& digests, ReferenceK
 void BlobReferences::Review(const Digest& digest, BlobEntry& blob) {
   const bool is_referenced = blob.reference_count > 0;
   under_replicated_count_ -= blob.is_under_replicated;
-  blob.is_under_replicated = is_referenced && !repair_.HasEnoughCopies(blob);
+  const bool expects_copies =
+      blob.reference_count > (blob.copies.empty() ? blob.optional_reference_count : 0);
+  blob.is_under_replicated = expects_copies && !repair_.HasEnoughCopies(blob);
   under_replicated_count_ += blob.is_under_replicated;
   under_replicated_version_shard_count_ -= blob.is_under_replicated_version_shard;
   blob.is_under_replicated_version_shard =

@@ -10,7 +10,11 @@
 
 namespace dsgd {
 
-enum class ReferenceKind : uint8_t { kRoutine, kUrgent, kVersion, kCheckpoint };
+enum class ReferenceKind : uint8_t { kRoutine, kUrgent, kVersion, kOptionalVersion, kCheckpoint };
+
+inline bool IsVersionReference(ReferenceKind kind) {
+  return kind == ReferenceKind::kVersion || kind == ReferenceKind::kOptionalVersion;
+}
 
 // The arguments of the constructor outlive it.
 class BlobReferences {

@@ -41,6 +41,7 @@ struct BlobEntry {
   uint32_t reference_count = 0;
   uint32_t urgent_reference_count = 0;
   uint32_t version_reference_count = 0;
+  uint32_t optional_reference_count = 0;  // Of the version references.
   uint32_t checkpoint_reference_count = 0;
   uint8_t writer_count = 0;  // The copies that its urgent references wait for before they copy it.
   bool was_referenced = false;

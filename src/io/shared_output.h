@@ -34,6 +34,9 @@ struct Publication {
   std::string eligibility_id;  // Identifies the items that may be recommended; empty for all.
   std::function<void()> report_progress = [] {
   };  // Commit calls it for each version that it deletes.
+  // The oldest of the catalog's `keep_versions` newest versions. The root may hold versions that
+  // the catalog lacks, and those must not displace the ones that it keeps.
+  uint64_t first_kept_version = UINT64_MAX;
 };
 
 // One attempt to write a model. Any process may make any call, in the order Prepare, WriteStripe
@@ -57,6 +60,8 @@ class SharedOutput {
   virtual void WriteStripe(uint32_t stripe, const Shard& shard) = 0;
   virtual void WriteRankingPart(uint32_t stripe, const RankingTableSchema& schema,
                                 const RankingProducer& produce_batches) = 0;
+  // Writes a blob of the version's trained pairs to GetPairDirectory. The location is versioned.
+  virtual void WritePairBlob(const Digest& digest, const Buffer& content) = 0;
   // Checks that every part exists, and makes the model visible. Under a versioned location, it
   // then updates latest.json and deletes the versions that are not retained. Once the model is
   // visible, a failure to delete something is no error: it is returned as a warning.

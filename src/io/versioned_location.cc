@@ -52,6 +52,10 @@ std::string ExpandVersion(std::string_view location, uint64_t version) {
   return absl::StrReplaceAll(location, {{kPlaceholder, std::to_string(version)}});
 }
 
+std::string GetPairDirectory(std::string model_directory) {
+  return model_directory.insert(model_directory.rfind('/') + 1, kPairDirectoryPrefix);
+}
+
 LatestVersion LatestVersion::Parse(const std::string& text, const std::string& location) {
   try {
     Json content = {{"catalog_id", ""}, {"directories", Json::object()}};

@@ -27,6 +27,11 @@ struct VersionedLocation {
 // Returns the directory of `version` in a publication to `location`, for a message.
 std::string ExpandVersion(std::string_view location, uint64_t version);
 
+// The trained pairs of ROOT/NAME are in ROOT/.dsgd-pairs-NAME, one file per blob, named by its
+// digest. They are users' data, so they stay outside the directory that readers load or copy.
+inline constexpr std::string_view kPairDirectoryPrefix = ".dsgd-pairs-";
+std::string GetPairDirectory(std::string model_directory);
+
 // The content of ROOT/latest.json.
 struct LatestVersion {
   // Throws kConflict, naming `location`, if dsgd has not written `text`.

@@ -121,10 +121,9 @@ def test_retention_spares_what_was_not_published(cluster, storage, content):
         storage.write_file("1/users.parquet/part-0.parquet", b"the user's rows")
     if content == "metadata":
         storage.write_file("1/model.json", b'{"layers": 3}')
-    files = storage.read_files()
-    files.pop("latest.json", None)
+    files = {path: data for path, data in storage.read_files().items() if path.startswith("1/")}
     publish_version(cluster, 2, storage.root)
-    assert files.items() <= storage.read_files().items()
+    assert files and files.items() <= storage.read_files().items()
 
 
 def test_the_root_of_another_cluster_is_refused(cluster, start_cluster, storage):
@@ -362,7 +361,8 @@ def test_retention_deletes_a_publication_that_failed_at_latest(cluster, server, 
         cluster.run("model", "publish", "m@1", location, expected_exit_code=1)
     assert "1/model.json" in server.read_objects("unserved")
     cluster.run("model", "publish", "m@2", location, "--keep-versions", 1, "--overwrite")
-    assert {path.split("/")[0] for path in server.read_objects("unserved")} == {"2", "latest.json"}
+    names = {path.split("/")[0] for path in server.read_objects("unserved")}
+    assert names == {"2", ".dsgd-pairs-2", "latest.json"}
 
 
 def test_retention_keeps_a_fixed_publication_that_has_a_claim(cluster, server, proxy):

@@ -158,7 +158,8 @@ def test_versions_get_their_own_directories(server, start_cluster, tmp_path, is_
 
     def assert_versions(*versions):
         files = read_files(path, file_system)
-        assert {name.split("/")[0] for name in files} == {"latest.json", *map(str, versions)}
+        names = {f"{prefix}{version}" for version in versions for prefix in ("", ".dsgd-pairs-")}
+        assert {name.split("/")[0] for name in files} == {"latest.json", *names}
         expected = {
             "version": versions[-1],
             "digest": status["digest"],

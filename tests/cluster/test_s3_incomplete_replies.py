@@ -16,6 +16,7 @@ import numpy as np
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
+import xxhash
 from support.local_cluster import LocalCluster, run_dsgd_json
 from support.s3_server import make_error_reply, read_tree, run_proxy, s3_server  # noqa: F401
 
@@ -149,6 +150,8 @@ def test_a_bad_reply_to_each_request_changes_no_result(server, injector, cluster
         assert server.read_objects(f"{name}/{output}") == expected_files
     files = server.read_objects(f"{name}/root")
     assert json.loads(files.pop("latest.json"))["version"] == 2
+    [pair_path] = [path for path in files if path.startswith(".dsgd-pairs-")]
+    assert pair_path == f".dsgd-pairs-2/{xxhash.xxh3_128_hexdigest(files.pop(pair_path))}"
     assert files == {f"2/{path}": content for path, content in expected_files.items()}
 
 

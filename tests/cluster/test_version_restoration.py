@@ -3,6 +3,8 @@
 import shutil
 
 import dsgd
+import pyarrow.fs
+import pyarrow.parquet
 import pytest
 from support.local_cluster import DSGD_BINARY, wait_until
 from support.ratings import read_files
@@ -46,7 +48,9 @@ def test_the_next_job_and_an_export_use_the_publication(
     options = ["--output", tmp_path / "actual", "--cluster-timeout", 4]
     cluster.run("model", "export", "exported", *options)
     assert read_files(tmp_path / "actual") == read_files(tmp_path / "expected")
-    assert run_job("nightly", 2)["digest"] == expected_jobs[1]["digest"]
+    job = run_job("nightly", 2)
+    assert job["digest"] == expected_jobs[1]["digest"]
+    assert job["comparison"] == pytest.approx(expected_jobs[1]["comparison"])
     assert [
         (version["version"], version["digest"], version["availability"])
         for version in cluster.run_json("model", "versions", "nightly")
@@ -64,7 +68,8 @@ def test_every_interface_names_the_versions_that_cannot_be_read(
     cluster.run(*job, "--seed", 1, "--publish", tmp_path / "{version}", "--publish-top-k", 3)
     cluster.run(*job, "--seed", 2, "--publish", tmp_path / "{version}")
     cluster.run(*job, "--seed", 3)
-    shutil.rmtree(tmp_path / "2")
+    for name in ("2", ".dsgd-pairs-1"):
+        shutil.rmtree(tmp_path / name)
     erase_workers(cluster)
 
     def list_availabilities():
@@ -87,10 +92,9 @@ def test_every_interface_names_the_versions_that_cannot_be_read(
     assert result.returncode != 0
     assert "cannot be restored" in result.stderr
 
-    wait_until(lambda: "version 1 has lost its known items" in cluster.read_log(leader))
     options = [tmp_path / "ranked", "--top-k", 3]
     result = cluster.run("model", "publish", "m@1", *options, expected_exit_code=1)
-    assert "no record of its users' known items" in result.stderr
+    assert "its users' known items have no copy" in result.stderr
     assert cluster.run_json("model", "rollback", "m", "--version", 1)["version"] == 4
     for version in (2, 3):
         cluster.run("model", "delete", f"m@{version}")
@@ -108,3 +112,61 @@ def test_a_version_keeps_its_known_items_if_their_holders_return_late(start_clus
     wait_until(lambda: "restored model" in cluster.read_log(leader), "the restoration")
     cluster.start()
     cluster.run("model", "publish", "m@1", tmp_path / "ranked", "--top-k", 3)
+
+
+@pytest.mark.parametrize("storage", ["local", "s3"])
+def test_a_rollback_gets_its_top_k_and_retention_deletes_the_pairs(
+    start_cluster, tmp_path, request, monkeypatch, storage
+):
+    root = tmp_path / "published"
+    filesystem, path = pyarrow.fs.LocalFileSystem(), str(root)
+    if storage == "s3":
+        server = request.getfixturevalue("s3_server")
+        for name, value in server.make_environment().items():
+            monkeypatch.setenv(name, value)
+        filesystem, path = server.file_system, f"{server.bucket}/rolled-back"
+        root = f"s3://{path}"
+
+    def list_files():
+        entries = filesystem.get_file_info(pyarrow.fs.FileSelector(path, recursive=True))
+        return [entry.path.removeprefix(f"{path}/") for entry in entries if entry.is_file]
+
+    def read_ranking(version):
+        table_path = f"{path}/{version}/recommendations.parquet"
+        return pyarrow.parquet.read_table(table_path, filesystem=filesystem)
+
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    location = f"{root}/{{version}}"
+    for seed in (1, 2):
+        options = ["--seed", seed, "--publish", location, "--publish-top-k", 3]
+        cluster.run("submit", *JOB, "--model", "m", *options)
+    expected_ranking = read_ranking(1)
+    erase_workers(cluster)
+
+    cluster.run("model", "export", "m@1", "--output", tmp_path / "export")
+    wait_until(lambda: cluster.get_status()["under_replicated"] == 0, "three copies")
+    cluster.run("model", "rollback", "m", "--version", 1)
+    cluster.run("model", "publish", "m", location, "--top-k", 3)
+    assert read_ranking(3).equals(expected_ranking)
+    cluster.run("submit", *JOB, "--model", "m", "--publish", location, "--keep-versions", 2)
+    names = {name.split("/")[0] for name in list_files()}
+    assert names == {"3", "4", ".dsgd-pairs-3", ".dsgd-pairs-4", "latest.json"}
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["deleted", "restored"])
+def test_retention_spares_the_publication_of_a_kept_version(start_cluster, tmp_path, is_restored):
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    job = ["submit", *JOB, "--model", "m", "--publish", tmp_path / "root/{version}"]
+    for seed in (1, 2):
+        cluster.run(*job, "--seed", seed)
+    cluster.run("cluster", "backup", "--output", tmp_path / "catalog.json")
+    cluster.run(*job, "--seed", 3)
+    if is_restored:
+        cluster.run("cluster", "restore", tmp_path / "catalog.json")
+    else:
+        cluster.run("model", "delete", "m@3")
+    newest = cluster.run_json(*job, "--seed", 4, "--keep-versions", 2)["version"]
+    versions = [entry["version"] for entry in cluster.run_json("model", "versions", "m")]
+    assert versions == [2, newest]
+    published = {int(path.parent.name) for path in tmp_path.glob("root/*/model.json")}
+    assert published == {2, 3, newest}

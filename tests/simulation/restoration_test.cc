@@ -135,8 +135,12 @@ class RestorationTest : public testing::Test {
     StartWorkers();
   }
 
+  // As for a publication of release 0.6.0.
+  void RemovePublishedPairs() const { ASSERT_GT(fs::remove_all(root_ + "/.dsgd-pairs-1"), 1); }
+
   // Leaves the shards of version 1. Returns the disks' previous content.
-  std::map<std::string, SimulatedDisk::Image> EraseTrainedPairs() {
+  std::map<std::string, SimulatedDisk::Image> EraseTrainedPairs(bool keeps_publication = false) {
+    if (!keeps_publication) RemovePublishedPairs();
     const Json record = Json::parse(cluster_.cluster.etcd.values.at(kFirstManifestKey));
     const std::string digest = record.at("known_items").at("trained_pair_blobs").at(0);
     std::map<std::string, SimulatedDisk::Image> images;
@@ -314,8 +318,54 @@ TEST_F(RestorationTest, AWarmStartGivesTheSameBitsWheneverTheLossOccurs) {
 
 TEST_F(RestorationTest, TheGateDoesNotWaitForBlobsThatNoPublicationHas) {
   const std::string expected_digest = WaitForJob(SubmitJob("clean", /*is_warm_start=*/true));
+  RemovePublishedPairs();
   EraseWorkers();
   EXPECT_EQ(WaitForJob(SubmitJob("m", /*is_warm_start=*/true)), expected_digest);
+}
+
+TEST_F(RestorationTest, TheGateComparesWithTheTrainedPairsOfThePublication) {
+  EraseWorkers();
+  const std::string id = SubmitJob("m", /*is_warm_start=*/true);
+  WaitForJob(id);
+  EXPECT_EQ(GetRegressionOutcome(id), "passed");
+  EXPECT_EQ(GetClusterWarnings(), "[]");
+}
+
+TEST_F(RestorationTest, TrainedPairsAreRestoredWithoutReplacingAShard) {
+  EraseTrainedPairs(/*keeps_publication=*/true);
+  const std::string id = SubmitJob("m", /*is_warm_start=*/true);
+  WaitForJob(id);
+  EXPECT_EQ(GetRegressionOutcome(id), "passed");
+  EXPECT_EQ(GetManifest().at("shard_list_digest"), manifest_.at("digest"));
+}
+
+TEST_F(RestorationTest, DamagedPairsDoNotPreventTheRestorationOfTheShards) {
+  for (const auto& file : fs::directory_iterator(root_ + "/.dsgd-pairs-1"))
+    std::fstream(file.path()) << "damage";
+  EraseWorkers();
+  ExpectRestoredVersion();
+  EXPECT_THAT(GetClusterWarnings(), HasSubstr("m@1 can be read, but"));
+}
+
+TEST_F(RestorationTest, TrainedPairsReturnWithLateVolumes) {
+  const auto images = EraseTrainedPairs();
+  EraseWorkers();
+  ExpectRestoredVersion();
+  StopWorkers();
+  for (const auto& [name, image] : images) cluster_.cluster.nodes.at(name).disk.RestoreImage(image);
+  StartWorkers();
+  ExpectRestoredVersion();
+  const std::string id = SubmitJob("m", /*is_warm_start=*/true);
+  WaitForJob(id);
+  EXPECT_EQ(GetRegressionOutcome(id), "passed");
+}
+
+TEST_F(RestorationTest, AReaderDoesNotWaitForTheBackoffOfAnEndedOutage) {
+  fs::rename(root_ + "/1", root_ + "/unmounted");
+  EraseWorkers();
+  cluster_.simulator.RunFor(340s);
+  fs::rename(root_ + "/unmounted", root_ + "/1");
+  WaitForJob(SubmitJob("next", /*is_warm_start=*/true));
 }
 
 TEST_F(RestorationTest, TheGateSkipsItsComparisonIfOnlyTheTrainedPairsAreLost) {

@@ -20,6 +20,14 @@ struct KnownItems {
     return result;
   }
 
+  // Returns `trained_pair_blobs`, and then `segment_blobs`.
+  std::vector<Digest> ListBlobs() const {
+    std::vector<Digest> blobs = trained_pair_blobs;
+    for (const std::vector<Digest>& segment : segment_blobs)
+      blobs.insert(blobs.end(), segment.begin(), segment.end());
+    return blobs;
+  }
+
   std::vector<std::vector<Digest>> segment_blobs;  // Empty unless the job had publish_top_k.
   // Whether StripePairs::validation holds known pairs. Only release 0.4.0 stored others there.
   bool includes_validation_pairs = false;

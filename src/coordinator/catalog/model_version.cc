@@ -43,10 +43,7 @@ Json ModelVersion::Describe() const {
 
 std::vector<Digest> ModelVersion::ListBlobs() const {
   std::vector<Digest> blobs = shards;
-  std::ranges::copy(known_items.trained_pair_blobs, std::back_inserter(blobs));
-  for (const std::vector<Digest>& segment_blobs : known_items.segment_blobs) {
-    blobs.insert(blobs.end(), segment_blobs.begin(), segment_blobs.end());
-  }
+  std::ranges::copy(known_items.ListBlobs(), std::back_inserter(blobs));
   return blobs;
 }
 

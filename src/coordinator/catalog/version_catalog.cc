@@ -170,6 +170,13 @@ uint64_t VersionCatalog::GetNextNumber(const std::string& model) const {
   return std::max(GetLastNumber(model), version_floor_) + 1;
 }
 
+uint64_t VersionCatalog::FindFirstKeptNumber(const std::string& model,
+                                             uint64_t keep_versions) const {
+  const std::vector<uint64_t> numbers = ListNumbers(model);
+  const size_t kept_count = std::min<uint64_t>(keep_versions, numbers.size());
+  return kept_count == 0 ? UINT64_MAX : numbers[numbers.size() - kept_count];
+}
+
 uint64_t VersionCatalog::SumLastNumbers() const {
   uint64_t sum = 0;
   for (const auto& [model, number] : last_numbers_) sum += number;
@@ -246,15 +253,6 @@ void VersionCatalog::ReplaceShards(const VersionId& id, std::vector<Digest> shar
   version.shards = std::move(shards);
   store_.Commit({EncodeManifest(version), EncodeSummary(version)},
                 [id] { spdlog::info("restored model {} version {}", id.first, id.second); });
-  InsertVersion(std::move(version));
-}
-
-void VersionCatalog::ForgetKnownItems(const VersionId& id) {
-  ModelVersion version = *FindPinnedVersion(id.first, id.second);
-  version.known_items = {};
-  store_.Commit({EncodeManifest(version), EncodeSummary(version)}, [id] {
-    spdlog::warn("model {} version {} has lost its known items", id.first, id.second);
-  });
   InsertVersion(std::move(version));
 }
 
@@ -504,7 +502,12 @@ const ModelVersion& VersionCatalog::InsertVersion(ModelVersion version) {
   }
   last_numbers_[version.model] = std::max(last_numbers_[version.model], version.number);
   Entry& entry = versions[version.number];
-  entry.reference = blobs_.AddVersionReference(version.ListBlobs(), version.committed_at_ms);
+  entry.reference = blobs_.AddVersionReference(version.shards, version.committed_at_ms);
+  // The publication that has restored a version may lack its pairs. They count again if a disk
+  // returns with them, and block no drain until then.
+  entry.pair_reference =
+      blobs_.AddVersionReference(version.known_items.ListBlobs(), version.committed_at_ms,
+                                 /*is_optional=*/version.imported_shard_digest.has_value());
   version.options_text = version.ReadOptions().dump();
   entry.version = std::move(version);
   return entry.version;

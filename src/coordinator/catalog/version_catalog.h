@@ -63,6 +63,8 @@ class VersionCatalog {
   uint64_t GetLastNumber(const std::string& model) const;
   // Returns the number of the model's next version, which is also above any that the catalog lost.
   uint64_t GetNextNumber(const std::string& model) const;
+  // Returns the lowest of the model's `keep_versions` highest numbers, or UINT64_MAX without any.
+  uint64_t FindFirstKeptNumber(const std::string& model, uint64_t keep_versions) const;
   // Returns a value that grows with each new version of any model.
   uint64_t SumLastNumbers() const;
 
@@ -97,8 +99,6 @@ class VersionCatalog {
 
   // Stores `shards`, which are durable and hold the same factors, in place of the version's.
   void ReplaceShards(const VersionId& id, std::vector<Digest> shards);
-  // Removes the version's KnownItems, which no publication can restore.
-  void ForgetKnownItems(const VersionId& id);
 
   // Returns the size of the writes of AddVersion, except for the digits of the numbers that it
   // sets.
@@ -139,8 +139,9 @@ class VersionCatalog {
     bool IsDescribed() const { return has_summary || reference; }
 
     ModelVersion version;
-    bool has_summary = false;           // Releases before 0.4.0 stored none.
-    ReleaseHandle reference;            // Null until the manifest is read.
+    bool has_summary = false;  // Releases before 0.4.0 stored none.
+    ReleaseHandle reference;   // Null until the manifest is read.
+    ReleaseHandle pair_reference;
     ReleaseHandle deletion_suspension;  // Set if the stored shard list is damaged.
   };
 

@@ -361,9 +361,8 @@ void JobQueue::StartNextJob() {
                         run_scope_.Bind([this, stored_state] { CreateRun(stored_state); }));
 }
 
-// No publication has the trained pairs, so they cannot be restored. The gate then skips its
-// comparison, as for a restored version. The decision is stored, since the job's segments lack
-// them.
+// If no publication can restore the trained pairs, the gate skips its comparison, as for an
+// imported version. The decision is stored, since the job's segments lack them.
 void JobQueue::SkipLostTrainedPairs() {
   const auto since = std::exchange(trained_pairs_missing_since_, std::nullopt);
   if (!run_ || run_->GetWait().cause != JobWait::kMissingShard) return;

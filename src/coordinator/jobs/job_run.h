@@ -38,7 +38,7 @@ struct JobRunResult {
 struct VersionShards {
   std::vector<Digest> warm_start;
   std::vector<Digest> baseline;
-  std::vector<Digest> baseline_trained_pairs;  // A restoration may delete them.
+  std::vector<Digest> baseline_trained_pairs;  // Empty once the job has given them up.
   std::string waiting_reason;                  // Empty unless a version is being restored.
 };
 

@@ -102,8 +102,14 @@ VersionShards JobSources::RequestShards(const QueuedJob& job) const {
   if (const auto& source = job.request.warm_start)
     shards.warm_start = request_version(source->model, source->version)->shards;
   if (job.compared_version) {
-    shards.baseline = request_version(job.request.model, job.compared_version)->shards;
+    const ModelVersion& baseline = *request_version(job.request.model, job.compared_version);
+    shards.baseline = baseline.shards;
     shards.baseline_trained_pairs = ListTrainedPairBlobs(job);
+    if (shards.waiting_reason.empty() && !blobs_.AreReadable(shards.baseline_trained_pairs) &&
+        restorer_.RequestKnownItems(baseline)) {
+      shards.waiting_reason = fmt::format("{}@{}: its trained pairs are being restored",
+                                          baseline.model, baseline.number);
+    }
   }
   return shards;
 }

@@ -47,11 +47,12 @@ std::string ComputeDatasetKey(const JobRunSpec& spec) {
   options.early_stopping_epochs = defaults.early_stopping_epochs;
   std::string text =
       std::to_string(kRunFormatVersion) + Json(options).dump() + Json(spec.input).dump();
-  for (const Digest& shard : spec.warm_start_shards) text += shard.ToHex();
+  // A restoration replaces a version's shards, and keeps its factors and its digest.
+  if (spec.warm_start_metadata) text += spec.warm_start_metadata->digest;
   if (!spec.warm_start_shards.empty() && !MayContinueTraining(spec.options)) text += "no users";
   if (spec.gate.NeedsComparison()) {
-    text += "previous";
-    for (const Digest& shard : spec.gate.previous->ListBlobs()) text += shard.ToHex();
+    text += "previous" + spec.gate.previous->metadata.digest;
+    for (const Digest& blob : spec.gate.previous->trained_pair_blobs) text += blob.ToHex();
   }
   if (MaySampleHoldout(spec.options)) text += "sampled holdout";
   if (spec.keeps_known_items) text += "known items";
@@ -240,6 +241,7 @@ class RestorePlanner {
     next.mutable_restore()->set_step(step);
     next.mutable_placement()->mutable_nodes()->Assign(nodes_.begin(), nodes_.end());
     if (step != RestoreOrder::INGEST) return next;
+    next.mutable_restore()->set_key(ComputeDatasetKey(spec_));
     *next.mutable_placement() = PlaceIngest(PredictGridSize());
     if (!HasTrained(state_)) {  // Nothing depends on the earlier listing yet.
       next.clear_fingerprint();
@@ -332,6 +334,7 @@ void StartRestore(const JobRunSpec& spec, RunState& state) {
   order.set_resumes_checkpoint(state.has_resumed_checkpoint());
   if (state.has_dataset()) {
     order.set_step(RestoreOrder::LIST);
+    order.set_key(state.dataset().key());
     order.set_dataset_id(state.dataset().id());
   } else if (const auto& nodes = state.placement().nodes();
              GetMaxWorkersPerHost({nodes.begin(), nodes.end()}) > 1) {

@@ -11,6 +11,7 @@
 #include "coordinator/run/placement_policy.h"
 #include "io/location.h"
 #include "io/model_verification.h"
+#include "io/versioned_location.h"
 #include "model/metadata.h"
 #include "protocol/transfer_limits.h"
 
@@ -26,6 +27,9 @@ constexpr uint64_t kMaxTaskBufferBytes = 32 << 20;  // For a row group.
 constexpr uint64_t kKnownItemBytesPerPair = 8;      // Packed and unpacked.
 constexpr size_t kMaxTaskErrorBytes = 1024;
 constexpr size_t kMaxTaskWarningCount = 10;
+constexpr std::string_view kLostPairsWarning =
+    "some of the version's trained pairs have no copy on a running node, so this publication "
+    "cannot restore them";
 
 bool IsEligibleWorker(const NodeRecord& node) {
   return node.identity.role == NodeRole::kWorker && node.IsEligible();
@@ -55,6 +59,7 @@ proto::transfer::Task TransferModel::CreateTask(proto::transfer::Task::Kind kind
   task.set_last_version(last_version);
   task.set_keep_versions(keep_versions);
   task.set_overwrites(overwrites);
+  task.set_first_kept_version(first_kept_version);
   task.set_top_k(top_k);
   task.mutable_group_items()->Assign(restrictions.group_items.begin(),
                                      restrictions.group_items.end());
@@ -97,7 +102,9 @@ TransferAttempt::TransferAttempt(EventLoop& loop, MembershipView& membership, Bl
   if (model_.top_k > 0 && ranking_.GetSegmentCount() == 0) outcome_ = {kNoKnownItemsError};
 }
 
-void TransferAttempt::RestoreVersion(std::string digest, std::vector<Digest> shards) {
+void TransferAttempt::RestoreVersion(std::string digest, std::vector<Digest> shards,
+                                     KnownItems known_items) {
+  model_.known_items = std::move(known_items);
   restored_digest_ = std::move(digest);
   model_.shards = std::move(shards);
 }
@@ -120,6 +127,7 @@ std::optional<TransferOutcome> TransferAttempt::Advance(const JobMemoryUse& job)
   }
   if (!outcome_ && blobs_.AreReferencesLocated() && (step_ != Task::PREPARE || !LacksCopies())) {
     UpdateMemoryEstimate();
+    if (step_ == Task::WRITE_PAIRS) SkipLostPairBlobs();
     if (HandlesShards() && !pending_stripes_.empty() && job.is_allocating &&
         worker_memory_bytes_ > job.transfer_bytes) {
       progress_time_ = loop_.GetTime();
@@ -180,7 +188,10 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
     if (std::ranges::count(warnings_, warning) == 0) warnings_.push_back(std::move(warning));
   }
   warnings_.resize(std::min(warnings_.size(), kMaxTaskWarningCount));
-  if (!result.error().empty()) {
+  if (!result.error().empty() && step_ == Task::READ_PAIRS) {
+    pair_error_ = fmt::format("{}: {}", node.identity.name, GetTaskError(result));
+    pending_stripes_.clear();
+  } else if (!result.error().empty()) {
     outcome_ = {fmt::format("{}: {}", node.identity.name, GetTaskError(result)),
                 result.is_retryable()};
     // If the worker of PREPARE lacks a shared mount, the errors are those of the other workers.
@@ -272,7 +283,12 @@ uint64_t TransferAttempt::EstimateTaskMemory() const {
           ? 0
           : std::max(2 * size.item_bytes / ranking_.GetSegmentCount(),
                      kKnownItemBytesPerPair * dataset.training_count / model_.shards.size());
-  return shard_bytes + id_bytes + std::min(shard_bytes, kMaxTaskBufferBytes) + ranking_bytes;
+  const uint64_t pair_bytes =
+      model_.known_items.segment_blobs.empty()
+          ? 0
+          : kKnownItemBytesPerPair * dataset.training_count / model_.shards.size();
+  return std::max(pair_bytes, shard_bytes + id_bytes + std::min(shard_bytes, kMaxTaskBufferBytes) +
+                                  ranking_bytes);
 }
 
 void TransferAttempt::UpdateMemoryEstimate() {
@@ -359,13 +375,18 @@ void TransferAttempt::StartNextStep() {
     return StartStep(Task::PREPARE, 1);
   }
   if (step_ == Task::PREPARE) return StartStep(Task::WRITE_STRIPE, model_.shards.size());
-  if (step_ == Task::WRITE_STRIPE && model_.top_k > 0) {
+  if (step_ == Task::WRITE_STRIPE && VersionedLocation::Parse(location_) &&
+      StartPairStep(Task::WRITE_PAIRS))
+    return;
+  const bool are_stripes_written = step_ == Task::WRITE_STRIPE || step_ == Task::WRITE_PAIRS;
+  if (are_stripes_written && model_.top_k > 0) {
     deletion_suspension_ = blobs_.ProtectNewBlobs();
     return StartStep(Task::SPLIT_ITEMS, ranking_.GetSegmentCount());
   }
   if (step_ == Task::SPLIT_ITEMS) return StartRanking();
-  if (step_ == Task::WRITE_STRIPE || step_ == Task::RANK_SEGMENT) return StartStep(Task::COMMIT, 1);
-  if (step_ == Task::INSPECT) {
+  if (are_stripes_written || step_ == Task::RANK_SEGMENT) return StartStep(Task::COMMIT, 1);
+  if (step_ == Task::INSPECT && StartPairStep(Task::READ_PAIRS)) return;
+  if (step_ == Task::INSPECT || step_ == Task::READ_PAIRS) {
     StartStep(Task::READ_STRIPE, model_.shards.size());
     std::erase_if(pending_stripes_, [this](uint32_t stripe) {
       return restored_digest_ && !blobs_.ListHolders(model_.shards[stripe]).empty();
@@ -391,6 +412,24 @@ void TransferAttempt::StartNextStep() {
   }
 }
 
+bool TransferAttempt::StartPairStep(Task::Kind kind) {
+  pair_blobs_ = model_.known_items.ListBlobs();
+  if (kind == Task::READ_PAIRS)
+    std::erase_if(pair_blobs_, [this](const Digest& blob) { return blobs_.AreReadable({blob}); });
+  if (!pair_blobs_.empty()) StartStep(kind, pair_blobs_.size());
+  return !pair_blobs_.empty();
+}
+
+// The readers of a publication need no pairs, so it does not wait for the holders of those.
+void TransferAttempt::SkipLostPairBlobs() {
+  while (!pending_stripes_.empty() &&
+         !blobs_.AreReadable({pair_blobs_[*pending_stripes_.begin()]})) {
+    pending_stripes_.erase(pending_stripes_.begin());
+    if (std::ranges::count(warnings_, kLostPairsWarning) == 0)
+      warnings_.emplace_back(kLostPairsWarning);
+  }
+}
+
 // The ranking does not wait for the further copies of the chunks.
 void TransferAttempt::StartRanking() {
   shard_reference_ = blobs_.AddReference(ranking_.ListChunks(), /*is_urgent=*/true);
@@ -411,6 +450,10 @@ void TransferAttempt::AssignTasks(bool needs_holder) {
     if (workers_by_stripe_.size() >= workers.size() * max_task_count) return false;
     std::vector<const NodeRecord*> holders;
     if (step_ == Task::WRITE_STRIPE) holders = blobs_.ListHolders(model_.shards[stripe]);
+    if (step_ == Task::WRITE_PAIRS) {
+      holders = blobs_.ListHolders(pair_blobs_[stripe]);
+      if (holders.empty()) return false;
+    }
     if (IsRankingStep() && needs_holder)
       holders = blobs_.ListHolders(ranking_.GetFirstShard(stripe));
     std::erase_if(holders, [this](const NodeRecord* node) {
@@ -436,6 +479,7 @@ void TransferAttempt::SendTask(const std::string& worker, Task::Kind kind, uint3
     *task.mutable_segment() = ranking_.DescribeSegment(stripe);
   }
   if (kind == Task::WRITE_STRIPE) task.set_shard_digest(model_.shards[stripe].ToHex());
+  if (kind == step_ && IsPairStep()) task.set_shard_digest(pair_blobs_[stripe].ToHex());
   Packet packet{task.SerializeAsString(), {Buffer::CopyFrom(model_.metadata_text)}};
   if (kind == Task::RANK_SEGMENT) packet.attachments.push_back(item_catalog_);
   membership_.Send(worker, Topic::kTransfers, std::move(packet));

@@ -32,17 +32,18 @@ struct TransferModel {
   proto::transfer::Task CreateTask(proto::transfer::Task::Kind kind, const std::string& attempt_id,
                                    const std::string& location) const;
 
-  std::string name;  // These five are as in Publication.
+  std::string name;  // These six are as in Publication.
   uint64_t version = 0;
   uint64_t last_version = 0;
   uint64_t keep_versions = 0;
   bool overwrites = false;
+  uint64_t first_kept_version = UINT64_MAX;
   std::string metadata_text;
   std::vector<Digest> shards;
   uint32_t top_k = 0;
   ItemRestrictions restrictions;
   std::string eligibility_id;  // As in Publication, once READ_ELIGIBILITY has ended.
-  KnownItems known_items;      // Needed unless top_k is 0.
+  KnownItems known_items;      // For top_k, a versioned location and a restoration.
   bool is_exact = true;        // Whether imported shards hold the directory's factors bit for bit.
 };
 
@@ -65,9 +66,11 @@ class TransferAttempt {
                   std::string location, std::optional<TransferModel> model,
                   std::set<std::string> excluded_workers, Duration stall_timeout);
 
-  // Makes an import rebuild only those of `shards` that have no copy, and fail unless the directory
-  // has `digest`. Call it before Advance.
-  void RestoreVersion(std::string digest, std::vector<Digest> shards);
+  // Makes an import read only those of `shards` and `known_items` that have no copy, and fail
+  // unless the directory has `digest`. Call it before Advance.
+  void RestoreVersion(std::string digest, std::vector<Digest> shards, KnownItems known_items);
+  // Returns why a restoration could not read the known items, which does not fail it.
+  const std::string& GetPairError() const { return pair_error_; }
 
   // Lets an import read a directory without checksums.
   void AllowUnverified() { allows_unverified_ = true; }
@@ -89,7 +92,8 @@ class TransferAttempt {
   bool IsStalled(Duration timeout) const;
   bool LacksCopies() const;
   bool HandlesShards() const {
-    return step_ == Task::READ_STRIPE || step_ == Task::WRITE_STRIPE || IsRankingStep();
+    return step_ == Task::READ_STRIPE || step_ == Task::WRITE_STRIPE || IsPairStep() ||
+           IsRankingStep();
   }
   // Whether a worker has refused a task for its memory limit, and no larger one is in service.
   bool AwaitsLargerWorker() const {
@@ -111,6 +115,7 @@ class TransferAttempt {
   using Task = proto::transfer::Task;
 
   bool IsRankingStep() const { return step_ == Task::SPLIT_ITEMS || step_ == Task::RANK_SEGMENT; }
+  bool IsPairStep() const { return step_ == Task::WRITE_PAIRS || step_ == Task::READ_PAIRS; }
   void RecordInspection(const proto::transfer::Result& result, std::string metadata_text);
   void RecordShard(const proto::transfer::Result& result);
   uint64_t EstimateTaskMemory() const;
@@ -121,6 +126,9 @@ class TransferAttempt {
   std::set<std::string> FindStalledWorkers();
   void StartStep(Task::Kind kind, size_t task_count);
   void StartNextStep();
+  // Returns false if the step has no task.
+  bool StartPairStep(Task::Kind kind);
+  void SkipLostPairBlobs();
   void StartRanking();
   // Unless `needs_holder`, a task may go to a worker that has to fetch its blobs.
   void AssignTasks(bool needs_holder);
@@ -139,6 +147,8 @@ class TransferAttempt {
   const std::set<std::string> excluded_workers_;
   const Duration stall_timeout_;
   RankingPlan ranking_{model_.shards, model_.known_items};
+  std::vector<Digest> pair_blobs_;  // Of the tasks of WRITE_PAIRS or READ_PAIRS, by their `stripe`.
+  std::string pair_error_;
   Buffer item_catalog_;
   bool may_lack_chunks_ = false;  // A worker has failed since the last check of the item chunks.
   Task::Kind step_ = Task::PREPARE;

@@ -138,6 +138,7 @@ std::string TransferQueue::Submit(const TransferRequest& request,
       throw Error(ErrorCode::kConflict, "{}@{}: {}", version.model, version.number,
                   kNoKnownItemsError);
     }
+    if (request.top_k > 0) restorer_.RequireKnownItems(version);
   }
   std::vector<MetaWrite> writes;
   AddTransfer(std::move(transfer), writes);
@@ -299,6 +300,7 @@ TransferModel TransferQueue::CreateModel(const TransferRequest& request,
           .last_version = last_version,
           .keep_versions = request.keep_versions,
           .overwrites = request.overwrites,
+          .first_kept_version = versions_.FindFirstKeptNumber(request.model, request.keep_versions),
           .metadata_text = version != nullptr ? version->metadata_text : Json().dump(),
           .top_k = request.top_k,
           .restrictions = request.restrictions};
@@ -423,12 +425,17 @@ void TransferQueue::PostponeStalledAttempt() {
   if (stalled_time == Duration::zero()) return;
   Transfer& transfer = *queue_.begin()->second;
   transfer.stalled_time += stalled_time;
-  if (!transfer.request.is_import) {
-    restorer_.RequestVersion(
-        *versions_.FindPinnedVersion(transfer.request.model, *transfer.version));
-  }
   CancelWorkerTasks();
   attempt_->DiscardOutput();
+  if (!transfer.request.is_import) {
+    const auto& version = *versions_.FindPinnedVersion(transfer.request.model, *transfer.version);
+    restorer_.RequestVersion(version);
+    try {
+      if (transfer.request.top_k > 0) restorer_.RequireKnownItems(version);
+    } catch (const Error& error) {
+      return FinishTransfer(transfer, error.what());
+    }
+  }
   if (transfer.stalled_time > kTransferProgressTimeout) {
     if (attempt_->AwaitsLargerWorker())
       return FinishTransfer(transfer, attempt_->GetMemoryRefusal());

@@ -45,31 +45,18 @@ void VersionRestorer::AddCopy(const std::string& digest, const std::string& loca
 }
 
 void VersionRestorer::DetectLosses(size_t known_worker_count) {
+  known_worker_count_ = known_worker_count;
   copies_.CommitChanges(store_, versions_);
-  if (losses_.empty() && blobs_.CountUnderReplicatedVersionShards() == 0)
-    return versions_without_known_items_.clear();
+  if (losses_.empty() && blobs_.CountUnderReplicatedVersionShards() == 0) return;
   const std::vector<const ModelVersion*> versions = versions_.ListAllVersions();
   std::erase_if(losses_, [this](const auto& entry) {
     return versions_.FindPinnedVersion(entry.first.first, entry.first.second) == nullptr;
   });
-  const size_t reported_worker_count = std::ranges::count_if(
-      std::views::values(membership_.GetNodes()), [this](const NodeRecord& node) {
-        return node.identity.role == NodeRole::kWorker && blobs_.HasInventory(node.identity.name);
-      });
-  const bool are_losses_final = reported_worker_count >= known_worker_count;
   size_t shard_count = 0;
   for (size_t count = 0; count < versions.size() && shard_count < kMaxExaminedShardCount; ++count) {
     const ModelVersion& version = *versions[next_examined_index_++ % versions.size()];
-    const std::vector<Digest> blobs =
-        UpdateLoss(version) ? std::vector<Digest>() : version.ListBlobs();
-    shard_count += std::max<size_t>(blobs.size(), 1);
-    versions_without_known_items_.erase({version.model, version.number});
-    if (!blobs_.IsSettled() || blobs_.AreReadable(blobs)) continue;
-    if (are_losses_final && version.imported_shard_digest) {
-      versions_.ForgetKnownItems({version.model, version.number});
-      break;  // That has invalidated `versions`.
-    }
-    versions_without_known_items_.emplace(version.model, version.number);
+    UpdateLoss(version);
+    shard_count += std::max<size_t>(version.ListBlobs().size(), 1);
   }
   has_workers_ = !ListEligibleWorkers(membership_).empty();
   if (has_workers_) return;
@@ -86,6 +73,8 @@ void VersionRestorer::ScheduleAttempt(bool has_waiting_transfer) {
       next = &entry;
       break;
     }
+    // Most publications that lack the pairs never had them, so only a reader keeps trying.
+    if (!loss.lacks_shard && loss.failed_round_count > 0) continue;
     if (next == nullptr && !has_waiting_transfer && versions_.HasVersion(id.first, id.second)) {
       next = &entry;
     }
@@ -106,7 +95,13 @@ void VersionRestorer::AdvanceAttempt(const JobMemoryUse& job) {
   }
   if (!outcome) return;
   if (outcome->error.empty()) {
-    versions_.ReplaceShards(restored_version_, attempt_->GetModel().shards);
+    if (std::exchange(losses_.at(restored_version_).lacks_shard, false)) {
+      versions_.ReplaceShards(restored_version_, attempt_->GetModel().shards);
+      losses_.at(restored_version_).failed_round_count = 0;
+    }
+    outcome->error = attempt_->GetPairError();
+  }
+  if (outcome->error.empty()) {
     losses_.erase(restored_version_);
   } else {
     RecordFailure(*outcome);
@@ -115,14 +110,49 @@ void VersionRestorer::AdvanceAttempt(const JobMemoryUse& job) {
 }
 
 Availability VersionRestorer::RequestVersion(const ModelVersion& version) {
-  const VersionId id(version.model, version.number);
-  if (UpdateLoss(version)) losses_.at(id).is_requested = true;
-  return GetAvailability(id);
+  if (Loss* loss = UpdateLoss(version); loss != nullptr && loss->lacks_shard) RequestAttempt(*loss);
+  return GetAvailability({version.model, version.number});
+}
+
+bool VersionRestorer::RequestKnownItems(const ModelVersion& version) {
+  Loss* loss = UpdateLoss(version);
+  if (loss == nullptr) return false;
+  RequestAttempt(*loss);
+  return has_workers_ && loss->failed_round_count == 0 &&
+         !copies_.ListLocations(loss->digest).empty();
+}
+
+void VersionRestorer::RequireKnownItems(const ModelVersion& version) {
+  const auto is_readable = [this](const auto& digests) { return blobs_.AreReadable(digests); };
+  if (std::ranges::all_of(version.known_items.segment_blobs, is_readable) ||
+      RequestKnownItems(version) || !HasAllInventories())
+    return;
+  const auto loss = losses_.find({version.model, version.number});
+  if (loss == losses_.end() || loss->second.lacks_shard) return;
+  throw Error(ErrorCode::kConflict,
+              "{}@{}: some of its users' known items have no copy on a running node, and {}; mount "
+              "the disks that held them, or publish without --top-k",
+              version.model, version.number,
+              loss->second.error.empty() ? "the version has no publication" : loss->second.error);
+}
+
+bool VersionRestorer::HasAllInventories() const {
+  const size_t reported_worker_count = std::ranges::count_if(
+      std::views::values(membership_.GetNodes()), [this](const NodeRecord& node) {
+        return node.identity.role == NodeRole::kWorker && blobs_.HasInventory(node.identity.name);
+      });
+  return reported_worker_count >= std::max<size_t>(known_worker_count_, 1);
+}
+
+// The backoff is for losses that no reader waits for: the storage may have returned since.
+void VersionRestorer::RequestAttempt(Loss& loss) const {
+  loss.is_requested = true;
+  loss.due_time = std::min(loss.due_time, loop_.GetTime() + kRestorationDelay);
 }
 
 Availability VersionRestorer::GetAvailability(const VersionId& id) const {
   const auto entry = losses_.find(id);
-  if (entry == losses_.end()) return {};
+  if (entry == losses_.end() || !entry->second.lacks_shard) return {};
   const Loss& loss = entry->second;
   const auto describe = [](Availability::State state, const std::string& detail) {
     return Availability{state, "a shard has no copy on a running node, and " + detail};
@@ -146,7 +176,7 @@ Availability VersionRestorer::GetAvailability(const VersionId& id) const {
 std::vector<VersionId> VersionRestorer::ListLostVersions() const {
   std::vector<VersionId> ids;
   for (const auto& [id, loss] : losses_) {
-    if (versions_.HasVersion(id.first, id.second)) ids.push_back(id);
+    if (loss.lacks_shard && versions_.HasVersion(id.first, id.second)) ids.push_back(id);
   }
   return ids;
 }
@@ -169,8 +199,10 @@ std::vector<std::string> VersionRestorer::ListWarnings() const {
         GetAvailability({key.first, numbers.front()}).reason));
   }
   std::vector<std::string> names;
-  for (const auto& [model, number] : versions_without_known_items_) {
-    if (names.size() < kMaxWarnedVersionCount && versions_.HasVersion(model, number))
+  for (const auto& [id, loss] : losses_) {
+    const auto& [model, number] = id;
+    if (!loss.lacks_shard && names.size() < kMaxWarnedVersionCount &&
+        versions_.HasVersion(model, number))
       names.push_back(fmt::format("{}@{}", model, number));
   }
   if (names.empty()) return warnings;
@@ -183,19 +215,18 @@ std::vector<std::string> VersionRestorer::ListWarnings() const {
   return warnings;
 }
 
-bool VersionRestorer::LacksShard(const ModelVersion& version) const {
-  return blobs_.IsSettled() && !blobs_.AreReadable(version.shards);
-}
-
-bool VersionRestorer::UpdateLoss(const ModelVersion& version) {
+VersionRestorer::Loss* VersionRestorer::UpdateLoss(const ModelVersion& version) {
+  if (!blobs_.IsSettled()) return nullptr;
   const VersionId id(version.model, version.number);
-  if (LacksShard(version)) {
-    losses_.try_emplace(id, Loss{version.digest, loop_.GetTime() + kRestorationDelay});
-    return true;
+  const bool lacks_shard = !blobs_.AreReadable(version.shards);
+  const bool lacks_blob = lacks_shard || !blobs_.AreReadable(version.known_items.ListBlobs());
+  if (const auto entry = losses_.find(id); entry != losses_.end()) {
+    if (lacks_blob && entry->second.lacks_shard == lacks_shard) return &entry->second;
+    if (attempt_ && restored_version_ == id) EndAttempt();
+    losses_.erase(entry);
   }
-  if (attempt_ && restored_version_ == id) EndAttempt();
-  losses_.erase(id);
-  return false;
+  if (!lacks_blob) return nullptr;
+  return &(losses_[id] = {version.digest, loop_.GetTime() + kRestorationDelay, lacks_shard});
 }
 
 void VersionRestorer::StartAttempt(const VersionId& id, Loss& loss) {
@@ -208,7 +239,7 @@ void VersionRestorer::StartAttempt(const VersionId& id, Loss& loss) {
       fmt::format("restore-{}-{}", store_.GetTerm(), ++started_attempt_count_),
       copies_.ListLocations(loss.digest).at(loss.location_index), std::nullopt,
       loss.excluded_workers, GetTransferStallTimeout(loss.attempt_count + 1));
-  attempt_->RestoreVersion(version->digest, version->shards);
+  attempt_->RestoreVersion(version->digest, version->shards, version->known_items);
 }
 
 void VersionRestorer::RecordFailure(const TransferOutcome& outcome) {
@@ -218,7 +249,7 @@ void VersionRestorer::RecordFailure(const TransferOutcome& outcome) {
                                         locations.at(loss.location_index), outcome.error);
   spdlog::warn("model {} version {} {:?}", restored_version_.first, restored_version_.second,
                error);
-  if (loss.location_index == 0) loss.error = error;
+  if (loss.location_index == 0 || loss.error.empty()) loss.error = error;
   loss.excluded_workers.insert(outcome.faulty_workers.begin(), outcome.faulty_workers.end());
   if (outcome.is_retryable && ++loss.attempt_count < kMaxTransferAttempts) return;
   loss.attempt_count = 0;

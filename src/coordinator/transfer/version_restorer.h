@@ -1,5 +1,6 @@
-// Finds the versions that have a shard without a copy on a running node, and rebuilds such shards
-// from a model directory with the version's digest (journal/design/version-restoration.md).
+// Finds the versions that have a shard or a blob of KnownItems without a copy on a running node,
+// and reads those from a publication with the version's digest
+// (journal/design/version-restoration.md).
 #pragma once
 
 #include <functional>
@@ -41,9 +42,7 @@ class VersionRestorer {
 
   void AddCopy(const std::string& digest, const std::string& location);
 
-  // Call it periodically. Each call examines a bounded number of shards. A restored version forgets
-  // KnownItems that lack a blob, but only once all `known_worker_count` workers have reported
-  // theirs.
+  // Call it periodically. Each call examines a bounded number of shards.
   void DetectLosses(size_t known_worker_count);
   // Starts an attempt if one is due. A version that no reader has requested yields to those that
   // one has, and to the owner if it `has_waiting_transfer`.
@@ -54,6 +53,10 @@ class VersionRestorer {
 
   // For a reader: examines the version now, and gives its restoration priority.
   Availability RequestVersion(const ModelVersion& version);
+  // The same, for a reader of its KnownItems. Returns whether those are being restored.
+  bool RequestKnownItems(const ModelVersion& version);
+  // Throws kConflict if neither a publication nor an absent worker can supply a blob for a top-k.
+  void RequireKnownItems(const ModelVersion& version);
   Availability GetAvailability(const VersionId& id) const;
   // Returns the versions that are neither deleted nor readable.
   std::vector<VersionId> ListLostVersions() const;
@@ -65,7 +68,8 @@ class VersionRestorer {
   // A round tries each location of the version in turn.
   struct Loss {
     std::string digest;
-    TimePoint due_time;  // Of the next attempt.
+    TimePoint due_time;        // Of the next attempt.
+    bool lacks_shard = false;  // Otherwise it lacks only a blob of its KnownItems.
     bool is_requested = false;
     size_t location_index = 0;
     uint32_t attempt_count = 0;  // At that location, in this round.
@@ -74,9 +78,10 @@ class VersionRestorer {
     std::set<std::string> excluded_workers;
   };
 
-  bool LacksShard(const ModelVersion& version) const;
-  // Returns whether the version lacks a shard.
-  bool UpdateLoss(const ModelVersion& version);
+  // Returns null if the version lacks no blob.
+  Loss* UpdateLoss(const ModelVersion& version);
+  void RequestAttempt(Loss& loss) const;
+  bool HasAllInventories() const;
   void StartAttempt(const VersionId& id, Loss& loss);
   void RecordFailure(const TransferOutcome& outcome);
   void EndAttempt();
@@ -89,9 +94,9 @@ class VersionRestorer {
   const std::function<void()> on_attempt_end_;
   CopyLocations copies_;
   std::map<VersionId, Loss> losses_;
-  std::set<VersionId> versions_without_known_items_;
   size_t next_examined_index_ = 0;  // In VersionCatalog::ListAllVersions.
   bool has_workers_ = true;
+  size_t known_worker_count_ = SIZE_MAX;
   std::unique_ptr<TransferAttempt> attempt_;
   VersionId restored_version_;  // That of the attempt.
   ReleaseHandle version_pin_;

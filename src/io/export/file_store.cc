@@ -124,6 +124,12 @@ WriteContent MakeTextWriter(std::string text) {
   };
 }
 
+WriteContent MakeBufferWriter(Buffer content) {
+  return [content = std::move(content)](const auto& sink) {
+    ThrowIfFailed(sink->Write(content.AsText()), "cannot write the blob");
+  };
+}
+
 bool HaveSameContent(const std::string& first_path, const std::string& second_path) {
   constexpr std::streamsize kBlockBytes = 1 << 20;
   std::ifstream first(first_path, std::ios::binary);

@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "base/buffer.h"
+
 namespace arrow::io {
 class OutputStream;
 }
@@ -18,6 +20,7 @@ namespace dsgd {
 using WriteContent = std::function<void(const std::shared_ptr<arrow::io::OutputStream>&)>;
 
 WriteContent MakeTextWriter(std::string text);
+WriteContent MakeBufferWriter(Buffer content);
 
 // Returns whether two local files can be read and have equal bytes.
 bool HaveSameContent(const std::string& first_path, const std::string& second_path);

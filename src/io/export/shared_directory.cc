@@ -14,6 +14,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kStagedPairPrefix = "pairs-";
+
 class SharedDirectory : public SharedFileOutput {
  public:
   // All versions of a root share one staging prefix, since all write its latest.json.
@@ -51,10 +53,16 @@ class SharedDirectory : public SharedFileOutput {
     }
   }
 
+  void WritePairBlob(const Digest& digest, const Buffer& content) override {
+    WriteAndRename((staging_.GetPath() / kStagedPairPrefix) += digest.ToHex(),
+                   MakeBufferWriter(content));
+  }
+
   std::vector<std::string> Commit() override {
     CompleteTables(layout_.ListFiles(store_, staging_.GetOutputPath()));
     WriteFile(kMetadataFileName, MakeTextWriter(FormatMetadataFile(publication_.metadata)));
     Check();
+    if (root_) CommitPairBlobs();
     FileSizes published_files = layout_.ListFiles(store_, target_);
     if (publication_.top_k == 0) {
       std::erase_if(published_files,
@@ -83,6 +91,8 @@ class SharedDirectory : public SharedFileOutput {
     std::vector<std::string> warnings;
     RunCleanup(warnings, [&] {
       if (!root_) return;
+      for (const std::string& directory : root_->ListExpiredPairDirectories())
+        RunCleanup(warnings, [&] { staging_.RetireDirectory(directory); });
       const std::vector<std::string> expired_directories = root_->ListExpiredDirectories();
       for (const std::string& directory : expired_directories) {
         RunCleanup(warnings, [&] { staging_.RetireDirectory(directory); });
@@ -118,6 +128,21 @@ class SharedDirectory : public SharedFileOutput {
   }
 
  private:
+  void CommitPairBlobs() {
+    std::vector<StoredEntry> blobs = store_.ListEntries(staging_.GetPath(), /*is_recursive=*/false);
+    std::erase_if(blobs, [](const StoredEntry& entry) {
+      return !entry.relative_path.starts_with(kStagedPairPrefix);
+    });
+    if (blobs.empty()) return;
+    const fs::path directory = GetPairDirectory(target_);
+    store_.CreateDirectory(directory);
+    for (const StoredEntry& blob : blobs) {
+      store_.RenameEntry(staging_.GetPath() / blob.relative_path,
+                         directory / blob.relative_path.substr(kStagedPairPrefix.size()));
+    }
+    store_.SyncDirectory(directory);
+  }
+
   void UpdateLatest() {
     WriteAndRename(root_->GetLatestPath(), MakeTextWriter(root_->FormatNextLatest()));
     store_.SyncDirectory(parent_);

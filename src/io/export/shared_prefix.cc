@@ -39,6 +39,11 @@ class SharedPrefix : public SharedFileOutput {
     if (root_) StageLatest();
   }
 
+  // The name determines the content, so a delayed write repeats the same bytes.
+  void WritePairBlob(const Digest& digest, const Buffer& content) override {
+    store_.WriteFile(GetPairDirectory(target_) + "/" + digest.ToHex(), MakeBufferWriter(content));
+  }
+
   std::vector<std::string> Commit() override {
     const FileSizes files = layout_.ListFiles(store_, target_);
     if (!ListForeignPaths(files).empty()) {
@@ -63,6 +68,10 @@ class SharedPrefix : public SharedFileOutput {
       }
       if (!root_) return;
       Discard();
+      for (const std::string& directory : root_->ListExpiredPairDirectories()) {
+        RunCleanup(warnings, [&] { store_.RemoveTree(directory); });
+        publication_.report_progress();
+      }
       const std::vector<std::string> expired_directories = root_->ListExpiredDirectories();
       for (const std::string& directory : expired_directories) {
         RunCleanup(warnings, [&] {

@@ -93,7 +93,8 @@ std::string VersionRoot::FormatNextLatest() const {
          store_.HasFile(location_.GetLocation(version) + "/" + kMetadataFileName));
     if (!is_complete || ++complete_count < publication_.keep_versions) continue;
     latest.first_retained_version =
-        std::max(latest.first_retained_version, std::min(version, publication_.version));
+        std::max(latest.first_retained_version,
+                 std::min({version, publication_.version, publication_.first_kept_version}));
     break;
   }
   return latest.Format();
@@ -106,6 +107,19 @@ std::vector<std::string> VersionRoot::ListExpiredDirectories() const {
     if (version >= latest.first_retained_version) break;
     if (HasOnlyPublishedFiles(version, latest))
       directories.push_back(location_.GetLocation(version));
+  }
+  return directories;
+}
+
+std::vector<std::string> VersionRoot::ListExpiredPairDirectories() const {
+  const uint64_t first_retained_version = ReadLatest().first_retained_version;
+  std::vector<std::string> directories;
+  for (const StoredEntry& entry : store_.ListEntries(location_.root, /*is_recursive=*/false)) {
+    const std::string& name = entry.relative_path;
+    if (!entry.is_directory || !name.starts_with(kPairDirectoryPrefix)) continue;
+    const auto version = location_.ParseName(name.substr(kPairDirectoryPrefix.size()));
+    if (version && *version < first_retained_version)
+      directories.push_back(location_.root + "/" + name);
   }
   return directories;
 }

@@ -31,6 +31,8 @@ class VersionRoot {
   std::string FormatNextLatest() const;
   // Returns the directories that latest.json does not retain, if they hold only what was published.
   std::vector<std::string> ListExpiredDirectories() const;
+  // Returns the GetPairDirectory of each version that it does not retain, even of a failed one.
+  std::vector<std::string> ListExpiredPairDirectories() const;
 
  private:
   VersionRoot(FileStore& store, const Publication& publication, VersionedLocation location)

@@ -4,10 +4,12 @@
 
 #include "base/json.h"
 #include "base/proto.h"
+#include "io/arrow_library.h"
 #include "io/factor_source.h"
 #include "io/location.h"
 #include "io/model_layout.h"
 #include "io/model_verification.h"
+#include "io/versioned_location.h"
 #include "model/metadata.h"
 #include "protocol/transfer.pb.h"
 #include "protocol/transfer_limits.h"
@@ -54,6 +56,15 @@ uint64_t EstimateMaxStripeRowCount(const FactorSource& source) {
   return row_count;
 }
 
+Buffer ReadPairBlob(const Task& task, const AllowedRoots& roots) {
+  const std::string path = GetPairDirectory(task.location()) + "/" + task.shard_digest();
+  const std::string content =
+      GetArrowLibrary().read_whole_file(ResolveLocation(path, roots), roots);
+  if (Digest::Compute(content).ToHex() != task.shard_digest())
+    throw Error(ErrorCode::kCorruption, "{} does not match the digest in its name", path);
+  return Buffer::CopyFrom(content);
+}
+
 }  // namespace
 
 struct TransferService::Operation {
@@ -66,7 +77,7 @@ struct TransferService::Operation {
   MemoryAdmission::Reservation reservation;
   std::string catalog_id;  // Identifies the owner of a versioned root.
   Buffer metadata_text;
-  Buffer shard;                     // The input of WRITE_STRIPE, or the output of READ_STRIPE.
+  Buffer shard;                     // The blob that a task writes to a location, or has read.
   Buffer item_catalog;              // The output of SPLIT_ITEMS, or the input of RANK_SEGMENT.
   std::vector<Buffer> item_chunks;  // The output of SPLIT_ITEMS or READ_ELIGIBILITY.
   std::function<void()> check_cancellation;  // Thread-safe.
@@ -117,7 +128,8 @@ void TransferService::ReceiveTask(const Packet& packet) {
 
 void TransferService::FetchInput(const OperationPointer& operation) {
   const Task& task = operation->task;
-  if (task.kind() != Task::WRITE_STRIPE) return StartOperation(operation);
+  if (task.kind() != Task::WRITE_STRIPE && task.kind() != Task::WRITE_PAIRS)
+    return StartOperation(operation);
   fetch_handles_.push_back(blobs_.Fetch(Digest::ParseHex(task.shard_digest()),
                                         scope_.Bind([this, operation](Buffer shard) {
                                           operation->shard = std::move(shard);
@@ -174,7 +186,7 @@ void TransferService::StartOperation(const OperationPointer& operation) {
     Buffer shard = std::exchange(operation->shard, {});
     if (error) {
       operation->SetError(*error);
-    } else if (operation->task.kind() == Task::READ_STRIPE) {
+    } else if (!operation->result.shard_digest().empty()) {
       return blobs_.Store(Digest::ParseHex(operation->result.shard_digest()), std::move(shard),
                           scope_.Bind([this, operation] { SendResult(*operation); }));
     } else if (!operation->item_chunks.empty()) {
@@ -248,6 +260,11 @@ void TransferService::RunOperation(Operation& operation,
     operation.item_chunks = std::move(chunks.blobs);
     return;
   }
+  if (task.kind() == Task::READ_PAIRS) {
+    operation.shard = ReadPairBlob(task, roots_);
+    operation.result.set_shard_digest(task.shard_digest());
+    return;
+  }
   if (task.kind() == Task::READ_STRIPE) {
     const auto source = OpenImportSource(task.location(), roots_, runtime_);
     if (source->GetMetadata() != metadata) {
@@ -271,13 +288,15 @@ void TransferService::RunOperation(Operation& operation,
   const auto output = runtime_.open_output(
       {task.location(), task.attempt_id(), metadata, task.top_k(), task.model(), task.version(),
        task.last_version(), task.keep_versions(), task.overwrites(), operation.catalog_id,
-       task.eligibility_id(), report_progress},
+       task.eligibility_id(), report_progress, task.first_kept_version()},
       roots_);
   if (task.kind() == Task::CHECK) output->Check();
   if (task.kind() == Task::PREPARE) output->Prepare();
   if (task.kind() == Task::WRITE_STRIPE) {
     output->WriteStripe(task.stripe(), Shard::Decode(operation.shard));
   }
+  if (task.kind() == Task::WRITE_PAIRS)
+    output->WritePairBlob(Digest::ParseHex(task.shard_digest()), operation.shard);
   if (task.kind() == Task::RANK_SEGMENT) {
     RunRankingTask(ranking, std::exchange(operation.item_catalog, {}), *output, operation.result);
   }
