@@ -82,7 +82,7 @@ dsgd_add_module(protocol dsgd_net dsgd_model)
 
 dsgd_add_module(blob dsgd_protocol dsgd_storage dsgd_model absl::btree)
 
-dsgd_add_module(io dsgd_model absl::strings absl::time ${CMAKE_DL_LIBS}
+dsgd_add_module(io dsgd_model absl::flat_hash_set absl::strings absl::time utf8_range::utf8_validity ${CMAKE_DL_LIBS}
                 EXCLUDE "/src/io/(sources/|export/|arrow_library_impl)")
 include(cmake/arrow_library.cmake)
 

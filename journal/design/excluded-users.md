@@ -16,5 +16,5 @@ The facts of a partition are collected before the users are dropped, which keeps
 gate's sample of pair hashes include the excluded rows, and a deletion does not fail `lost_pairs`. The model equals that of a log without the users, except that
 `--half-life` measures ages from the log's last row even if an excluded user has it.
 
-A line with a separator is refused, since a table with a second column would otherwise exclude nobody.
+[The reading of the list](id-lists.md) is that of all lists.
 The tests have a list of 1M ids. The time of a larger one was not measured.

@@ -3,7 +3,7 @@
 import contextlib
 import tempfile
 import uuid
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Unpack, cast
 
@@ -36,11 +36,16 @@ class Job:
     """A submitted job. It keeps running if this process ends."""
 
     def __init__(
-        self, job_id: str, cluster_options: Mapping[str, object], staged: StagedInputs
+        self,
+        job_id: str,
+        cluster_options: Mapping[str, object],
+        staged: StagedInputs,
+        group_items: Sequence[str] = (),
     ) -> None:
         self.job_id = job_id
         self._cluster_options = cluster_options
         self._staged = staged
+        self._group_items = group_items
 
     def get_status(self) -> JobStatus:
         """Return the current status."""
@@ -59,14 +64,21 @@ class Job:
             status: JobStatus = run_command(
                 ["job", command, self.job_id], self._cluster_options, progress
             )
-        except (JobFailedError, PublishFailedError):
-            self._staged.remove_files()
+        except (JobFailedError, PublishFailedError) as error:
+            self._remove_unneeded_files(error.status)
             raise
-        # A publication reads its group_items after the commit.
-        is_publishing = "publication" in status and status["publication"]["state"] == "running"
-        if status["state"] in ("committed", "failed") and not is_publishing:
-            self._staged.remove_files()
+        self._remove_unneeded_files(status)
         return status
+
+    def _remove_unneeded_files(self, status: JobStatus) -> None:
+        if status["state"] not in ("committed", "failed"):
+            return
+        # A publication reads group_items when it starts, also after a promotion or a failure.
+        if "publication" in status:
+            may_publish = status["publication"]["state"] != "succeeded"
+        else:
+            may_publish = "candidate" in status and status["candidate"]["state"] != "expired"
+        self._staged.remove_files(self._group_items if may_publish else ())
 
 
 class Cluster:
@@ -107,18 +119,19 @@ class Cluster:
             request_id = uuid.uuid4().hex
         staged = StagedInputs(self._staging_directory, request_id)
         with remove_files_if_refused(staged):
+            group_item_locations = staged.add_optional_input(group_items)
             status = self._run(
                 "submit",
                 *staged.add_input(ratings),
                 model=model,
-                validation=staged.add_input(validation),
-                with_ratings=staged.add_input(with_ratings),
-                user_groups=staged.add_input(user_groups),
-                group_items=staged.add_input(group_items),
+                validation=staged.add_optional_input(validation),
+                with_ratings=staged.add_optional_input(with_ratings),
+                user_groups=staged.add_optional_input(user_groups),
+                group_items=group_item_locations,
                 request_id=request_id,
                 **options,
             )
-        return Job(status["job_id"], self._options, staged)
+        return Job(status["job_id"], self._options, staged, group_item_locations or ())
 
     def get_job(self, job_id: str) -> Job:
         """Return a job that was submitted earlier."""
@@ -206,7 +219,7 @@ class Cluster:
                 str(location),
                 version=version,
                 top_k=top_k,
-                group_items=staged.add_input(group_items),
+                group_items=staged.add_optional_input(group_items),
                 exclude_file=exclude_file,
                 keep_versions=keep_versions,
                 overwrite=overwrite,

@@ -89,6 +89,10 @@ def find_executable() -> str:
 
 def format_options(options: Mapping[str, object]) -> list[str]:
     """Return --name=value for each option that is not None, repeated for a list."""
+    for name, values in options.items():
+        # Omitting the option would, for example, lift a restriction.
+        if isinstance(values, list) and not values:
+            raise UsageError(f"{name} is an empty list; pass None to omit the option")
     return [
         f"--{name.replace('_', '-')}={value}"
         for name, values in options.items()

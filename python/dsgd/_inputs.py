@@ -206,10 +206,12 @@ class StagedInputs:
     def __exit__(self, *exception: object) -> None:
         self.remove_files()
 
-    def add_input(self, ratings: Ratings | None) -> list[str]:
+    def add_optional_input(self, ratings: Ratings | None) -> list[str] | None:
+        """Return the value of an option that takes an input."""
+        return None if ratings is None else self.add_input(ratings)
+
+    def add_input(self, ratings: Ratings) -> list[str]:
         """Return the INPUT arguments for `ratings`."""
-        if ratings is None:
-            return []
         if isinstance(ratings, str | os.PathLike):
             return [format_location(ratings)]
         if isinstance(ratings, Sequence):
@@ -231,10 +233,11 @@ class StagedInputs:
         location = self._write_file(".ids.json", lambda path: path.write_bytes(content))
         return {f"{option}_file": location}
 
-    def remove_files(self) -> None:
-        """Delete the copies."""
+    def remove_files(self, kept_locations: Sequence[str] = ()) -> None:
+        """Delete the copies, except for those in `kept_locations`."""
         for path in self._paths:
-            path.unlink(missing_ok=True)
+            if str(path) not in kept_locations:
+                path.unlink(missing_ok=True)
 
     def remove_new_files(self) -> None:
         """Delete the copies except those that an earlier submit wrote, whose job may need them."""

@@ -31,9 +31,9 @@ def train(
             "output": output,
             "overwrite": overwrite,
             "allow_unverified": allow_unverified,
-            "validation": staged.add_input(validation),
-            "with_ratings": staged.add_input(with_ratings),
-            "user_groups": staged.add_input(user_groups),
+            "validation": staged.add_optional_input(validation),
+            "with_ratings": staged.add_optional_input(with_ratings),
+            "user_groups": staged.add_optional_input(user_groups),
             "threads": threads,
             "memory_limit": memory_limit,
         }

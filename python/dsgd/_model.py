@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from dsgd._command import run_command
+from dsgd._command import UsageError, run_command
 from dsgd._ids import format_id, format_ids
 from dsgd._inputs import Ratings, StagedInputs, format_location
 from dsgd._types import ColumnOptions, Id, InputOptions, Location, RankedItems, SplitOptions
@@ -19,7 +19,13 @@ from dsgd._types import ColumnOptions, Id, InputOptions, Location, RankedItems, 
 MAX_CHUNK_ID_COUNT = 2**21 - 1
 
 
-class TableOptions(ColumnOptions, total=False):
+class QueryOptions(ColumnOptions, total=False):
+    """How to read `exclude_rated`, and a file that takes the place of `exclude`."""
+
+    exclude_file: Location
+
+
+class TableOptions(QueryOptions, total=False):
     """How to read `exclude_rated`, the groups of users and items, and the number of threads."""
 
     user_groups: Ratings
@@ -55,6 +61,18 @@ def read_table(directory: Path, ids: list[str] | None) -> pa.Table:
     return pa.concat_tables(chunks) if chunks else schema.empty_table()
 
 
+def add_exclusions(
+    staged: StagedInputs, exclude: Iterable[Id], options: Mapping[str, object]
+) -> dict[str, object]:
+    """Return `options` with an `exclude_file` that lists `exclude`, unless they have one."""
+    ids = format_ids(exclude)
+    if options.get("exclude_file") is None:
+        return {**options, **staged.add_list("exclude", ids)}
+    if ids:
+        raise UsageError("exclude and exclude_file are both set; pass only one of them")
+    return dict(options)
+
+
 class Model:
     """The model in a directory or, with `cluster_options`, NAME or NAME@VERSION on a cluster.
 
@@ -85,7 +103,7 @@ class Model:
         user_groups: Ratings | None = None,
         group_items: Ratings | None = None,
         group: str | None = None,
-        **options: Unpack[ColumnOptions],
+        **options: Unpack[QueryOptions],
     ) -> RankedItems:
         """Return the best items for one `user`, without that user's items in `exclude_rated`.
 
@@ -99,9 +117,9 @@ class Model:
                 top_k,
                 exclude,
                 user=format_id(user),
-                exclude_rated=staged.add_input(exclude_rated),
-                user_groups=staged.add_input(user_groups),
-                group_items=staged.add_input(group_items),
+                exclude_rated=staged.add_optional_input(exclude_rated),
+                user_groups=staged.add_optional_input(user_groups),
+                group_items=staged.add_optional_input(group_items),
                 group=group,
                 **options,
             )
@@ -120,7 +138,7 @@ class Model:
         pairs = [f"{format_id(item)}={float(value):.17e}" for item, value in values.items()]
         with StagedInputs() as staged:
             options = staged.add_list("fold_in", pairs)
-            options |= {"group_items": staged.add_input(group_items), "group": group}
+            options |= {"group_items": staged.add_optional_input(group_items), "group": group}
             return self._rank_items("recommend", top_k, exclude, **options)
 
     def find_similar_items(
@@ -201,10 +219,10 @@ class Model:
         with StagedInputs() as staged:
             metrics: dict[str, Any] = self._run_query(
                 "evaluate",
-                train=None if train is None else staged.add_input(train),
+                train=staged.add_optional_input(train),
                 test=staged.add_input(test),
-                with_ratings=staged.add_input(with_ratings),
-                user_groups=staged.add_input(user_groups),
+                with_ratings=staged.add_optional_input(with_ratings),
+                user_groups=staged.add_optional_input(user_groups),
                 top_k=list(top_k),
                 sample_users=sample_users,
                 **options,
@@ -228,7 +246,7 @@ class Model:
             arguments = ["refresh", self._location, *staged.add_input(events)]
             own_options = {
                 "output": output,
-                "with_ratings": staged.add_input(with_ratings),
+                "with_ratings": staged.add_optional_input(with_ratings),
                 "exclude_user_file": exclude_user_file,
                 "event_weight": event_weight,
                 "overwrite": overwrite,
@@ -270,17 +288,17 @@ class Model:
         # An interrupted table on S3 is completed only with inputs of the same names.
         with tempfile.TemporaryDirectory() as directory, StagedInputs(directory, "table") as staged:
             inputs = {
-                name: staged.add_input(options.get(name)) for name in ("user_groups", "group_items")
+                name: staged.add_optional_input(options.get(name))
+                for name in ("user_groups", "group_items")
             }
             options = {**options, **inputs}
             summary: dict[str, Any] = self._run_query(
                 "recommend" if side == "user" else "similar",
                 output=output,
                 top_k=top_k,
-                exclude_rated=staged.add_input(exclude_rated),
+                exclude_rated=staged.add_optional_input(exclude_rated),
                 **({f"all_{side}s": True} if ids is None else staged.add_list(side, ids)),
-                **staged.add_list("exclude", format_ids(exclude)),
-                **options,
+                **add_exclusions(staged, exclude, options),
             )
         return summary
 
@@ -288,7 +306,7 @@ class Model:
         self, command: str, top_k: int, exclude: Iterable[Id], **options: object
     ) -> RankedItems:
         with StagedInputs() as staged:
-            options |= staged.add_list("exclude", format_ids(exclude))
+            options = add_exclusions(staged, exclude, options)
             return cast(RankedItems, self._run_query(command, top_k=top_k, **options))
 
     def _run_query(self, command: str, **options: object) -> Any:

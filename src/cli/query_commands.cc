@@ -27,6 +27,7 @@ struct QueryArguments {
   std::optional<std::string> refresh;
 
   ItemQuery query;
+  IdList excluded_list;
   std::optional<std::string> id;
   std::vector<std::string> item_values;
   InputOptions rated_input{.is_value_optional = true};
@@ -57,9 +58,10 @@ class Query {
     model_ = std::move(opened.source);
     if (arguments.refresh) model_ = ApplyRefresh(std::move(model_), *arguments.refresh, pool_);
     result_["digest"] = model_->GetInfo().digest;
-    ExcludeItems(ResolveQueryIds(*model_, Side::kItems, arguments.query.excluded_ids, pool_));
-    if (model_->GetInfo().dataset.item_id_type != IdType::kString) {
-      if (const auto warning = DescribeTextIds(query_.excluded_ids)) AddWarning(*warning);
+    for (IdList list : {IdList::FromArguments("--exclude", arguments.query.excluded_ids),
+                        arguments.excluded_list}) {
+      list.ApplyOptions(arguments.rated_input);
+      ExcludeItems(ResolveExcludedItems(*model_, std::move(list), pool_));
     }
     if (arguments.group) RestrictItems({*arguments.group}, 0);
   }
@@ -151,7 +153,9 @@ class Query {
     users.Append(IdView::FromText(user_id));
     const IdIndex index(users);
     const GroupTable table = GroupTable::Read(
-        arguments_.rated_input, 1, [&](const IdColumn& ids) { return index.FindRows(ids); }, pool_);
+        arguments_.rated_input, *model_, 1,
+        [&](const IdColumn& ids) { return index.FindRows(ids); }, pool_);
+    for (const std::string& warning : table.warnings) AddWarning(warning);
     const GroupIndex group = table.groups[0];
     result_["group"] = group < table.names.size() ? Json(table.names[group]) : Json();
     if (arguments_.group_items.empty()) return;
@@ -231,28 +235,36 @@ void RunEvaluate(const QueryArguments& arguments, const Output& output) {
 
 const CLI::Range kPositiveCount(uint64_t{1}, uint64_t{INT64_MAX}, "POSITIVE");
 
-// Adds an option that names a file, and appends the file's entries to `entries`.
-CLI::Option* AddListFileOption(CLI::App& command, const std::string& flag,
-                               const std::string& description, std::vector<std::string>& entries) {
-  const auto read_entries = [flag, &entries](const std::string& path) {
+// Adds an option that names a file, and passes the file's list to `consume`.
+CLI::Option* AddListOption(CLI::App& command, const std::string& flag,
+                           const std::string& description, std::function<void(IdList)> consume) {
+  const auto read_list = [flag, consume = std::move(consume)](const std::string& path) {
     try {
-      std::ranges::move(ReadIdList(path), std::back_inserter(entries));
+      consume(IdList::ReadOnce(path));
     } catch (const Error& error) {
       throw CLI::ValidationError(flag, error.what());
     }
   };
-  // Options are processed in the order of their definition, so this follows the option that
-  // assigns `entries`.
-  return command.add_option_function<std::string>(flag, read_entries, description);
+  return command.add_option_function<std::string>(flag, read_list, description);
 }
 
-void AddItemQueryOptions(CLI::App& command, ItemQuery& query) {
+// The same, but it appends the file's entries to `entries`. Options are processed in the order of
+// their definition, so this follows the option that assigns `entries`.
+CLI::Option* AddListFileOption(CLI::App& command, const std::string& flag,
+                               const std::string& description, std::vector<std::string>& entries) {
+  return AddListOption(command, flag, description, [&entries](const IdList& list) {
+    std::ranges::move(list.ListTexts(), std::back_inserter(entries));
+  });
+}
+
+void AddItemQueryOptions(CLI::App& command, QueryArguments& arguments) {
+  ItemQuery& query = arguments.query;
   command.add_option("--top-k", query.top_k, "Number of items")
       ->check(kPositiveCount)
       ->capture_default_str();
   command.add_option("--exclude", query.excluded_ids, "Item ids to leave out");
-  AddListFileOption(command, "--exclude-file", "A file of item ids to leave out, one per line",
-                    query.excluded_ids);
+  AddListOption(command, "--exclude-file", "A file of item ids to leave out, one per line",
+                [&arguments](IdList list) { arguments.excluded_list = std::move(list); });
 }
 
 // `row_name` is "user" or "item". `single_options` ask for one ranking instead of a table.
@@ -287,7 +299,7 @@ void AddRecommendOptions(CLI::App& command, QueryArguments& arguments) {
   CLI::Option* fold_in_file = AddListFileOption(
       command, "--fold-in-file", "A file of ITEM=VALUE pairs, one per line", arguments.item_values);
   AddTableOptions(command, "user", {user, fold_in, fold_in_file}, arguments);
-  AddItemQueryOptions(command, arguments.query);
+  AddItemQueryOptions(command, arguments);
   CLI::Option* rated = command.add_option("--exclude-rated", arguments.rated_input.inputs,
                                           "Leave out the items that each user has in this input");
   for (CLI::Option* option : {fold_in, fold_in_file}) option->excludes(user)->excludes(rated);
@@ -337,7 +349,7 @@ void AddQueryCommands(CLI::App& app) {
   CLI::App& similar = add_command("similar", "List an item's nearest items by cosine", RunSimilar);
   AddTableOptions(similar, "item", {similar.add_option("--item", arguments->id, "Id of the item")},
                   *arguments);
-  AddItemQueryOptions(similar, arguments->query);
+  AddItemQueryOptions(similar, *arguments);
   AddEvaluateOptions(add_command("evaluate", "Compute held-out metrics", RunEvaluate),
                      arguments->evaluation);
 }

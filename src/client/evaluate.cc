@@ -90,11 +90,9 @@ class Evaluation {
         users_(model, Side::kUsers, executor),
         items_(model, Side::kItems, executor),
         max_cutoff_(std::ranges::max(options.cutoffs)),
-        groups_(GroupTable::Read(options.input, users_.size(),
+        groups_(GroupTable::Read(options.input, model, users_.size(),
                                  std::bind_front(&FactorTable::FindRows, &users_), executor)),
-        chart_counter_(users_, items_, groups_, info_.seed) {
-    if (groups_.HasOnlyEmptyGroups()) RefuseGroupsWithoutUsers();
-  }
+        chart_counter_(users_, items_, groups_, info_.seed) {}
 
   Json Run() {
     Json result;
@@ -115,7 +113,7 @@ class Evaluation {
     for (size_t group = 0; group < groups_.names.size(); ++group)
       result["groups"][group]["user_count"] = groups_.user_counts[group];
     if (options_.input.max_skipped_rows > 0) {
-      result["malformed_row_count"] = source_->GetSkippedRowCount() + groups_.skipped_row_count;
+      result["malformed_row_count"] = source_->GetSkippedRowCount();
     }
     return result;
   }

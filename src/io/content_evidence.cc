@@ -50,6 +50,7 @@ void MergeContentEvidence(const ContentEvidence& evidence, ContentEvidence& sum)
   MergeIdEvidence(evidence.users(), *sum.mutable_users());
   MergeIdEvidence(evidence.items(), *sum.mutable_items());
   KeepSmallestText(evidence.unnamed_user_location(), *sum.mutable_unnamed_user_location());
+  KeepSmallestText(evidence.table_text_row(), *sum.mutable_table_text_row());
 }
 
 void CheckTimeFormats(const ContentEvidence& sum) {
@@ -67,6 +68,13 @@ void CheckTrailers(const ContentEvidence& sum) {
                 "row, or set --literal-ids if it is data",
                 ids->last_row(), ids == &sum.users() ? "user" : "item");
   }
+}
+
+void RequireIntegerTableIds(const ContentEvidence& sum) {
+  if (sum.table_text_row().empty()) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "{}: the id is not an integer, as all ids of that column are in the model",
+              sum.table_text_row());
 }
 
 void CheckUniqueUsers(const ContentEvidence& sum, uint64_t row_count) {

@@ -27,4 +27,7 @@ void CheckTrailers(const ContentEvidence& sum);
 // that a name or an option has selected the user column.
 void CheckUniqueUsers(const ContentEvidence& sum, uint64_t row_count);
 
+// For a table of groups and a model with integer ids. Throws kInvalidInput if it has a text id.
+void RequireIntegerTableIds(const ContentEvidence& sum);
+
 }  // namespace dsgd

@@ -1,5 +1,7 @@
 #include "io/csv_id.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -30,12 +32,17 @@ bool IsRoundedFloat(std::string_view text) {
          std::abs(number) >= 0x1p53;
 }
 
-std::string ParseCsvId(const std::string& text, bool is_numeric) {
+bool IsPlainId(std::string_view text) {
+  return std::ranges::all_of(
+      text, [](char byte) { return absl::ascii_isalnum(byte) || byte == '-' || byte == '_'; });
+}
+
+std::string ParseCsvId(const std::string& text) {
   CsvTokenizer tokenizer(std::string(1, '\0'), Quoting::kStandard);
   const std::string line = text + '\n';
   const CsvRow row = tokenizer.ParseRow(line);
   if (row.status != CsvRowStatus::kValid || row.fields.size() != 1 || row.text != line) return text;
-  return CsvIdParser(is_numeric).ParseId(row.fields[0]).ToText();
+  return CsvIdParser(/*is_numeric=*/true).ParseId(row.fields[0]).ToText();
 }
 
 }  // namespace dsgd

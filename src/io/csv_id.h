@@ -48,7 +48,10 @@ class CsvIdParser {
   bool has_removed_fraction_ = false;
 };
 
-// Returns the id that `text` is as one field of a CSV column, or `text` if it is no valid field.
-std::string ParseCsvId(const std::string& text, bool is_numeric);
+// Returns whether `text` is the same id under all rules for CSV, as most ids are.
+bool IsPlainId(std::string_view text);
+
+// Returns the id that `text` is as a field of a numeric column, or `text` if it is no valid field.
+std::string ParseCsvId(const std::string& text);
 
 }  // namespace dsgd

@@ -1,112 +1,273 @@
 #include "io/id_list.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <utf8_validity.h>
 
 #include <algorithm>
-#include <fstream>
+#include <array>
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
 #include "io/arrow_library.h"
 #include "io/csv_id.h"
 #include "io/location.h"
+#include "io/pinned_path.h"
 
 namespace dsgd {
 namespace {
 
-// A local file may be a pipe, whose name does not resolve and which Arrow cannot read.
-std::string ReadListText(const std::string& location, const AllowedRoots& roots) {
-  if (IsS3Location(location)) return GetArrowLibrary().read_whole_file(location, roots);
-  std::ifstream file(roots.empty() ? location : ResolveLocation(location, roots));
-  std::string text;
-  for (std::string line; std::getline(file, line);) text.append(line).push_back('\n');
-  if (!file.eof()) throw Error(ErrorCode::kInvalidInput, "cannot read {}", location);
-  return text;
+constexpr size_t kMaxReportedEntryBytes = 80;
+
+[[noreturn]] void ThrowReadError(const std::string& location) {
+  const int number = errno;
+  throw Error(number == ENOENT || number == ENOTDIR ? ErrorCode::kNotFound : ErrorCode::kIo,
+              "cannot read {}: {}", location, std::generic_category().message(number));
 }
 
-bool IsJsonList(const std::string& location) { return location.ends_with(".ids.json"); }
+[[noreturn]] void RefuseFileType(const std::string& location, bool is_directory, ErrorCode code) {
+  throw Error(code, "{} is {}; save the list of ids as one regular file", location,
+              is_directory ? "a directory"
+                           : "a pipe, a device or a file descriptor, but a job reads its lists "
+                             "more than once");
+}
 
-// visit(entry) receives a std::string_view.
-void VisitEntries(const std::string& location, const AllowedRoots& roots, const auto& visit) {
-  const std::string content = ReadListText(location, roots);
-  std::string_view text = content;
-  if (text.find('\0') != text.npos) {
-    throw Error(ErrorCode::kInvalidInput,
-                "{} has NUL bytes, as UTF-16 does; save it as UTF-8 text with one id per line",
+// Closes `descriptor`, which is the result of opening `location`.
+std::string ReadDescriptor(int descriptor, const std::string& location, bool allows_pipe) {
+  if (descriptor < 0) ThrowReadError(location);
+  const ReleaseHandle file = MakeReleaseHandle([descriptor] { close(descriptor); });
+  struct stat before{};
+  if (fstat(descriptor, &before) != 0) ThrowReadError(location);
+  if (S_ISDIR(before.st_mode) || (!S_ISREG(before.st_mode) && !allows_pipe))
+    RefuseFileType(location, S_ISDIR(before.st_mode), ErrorCode::kInvalidInput);
+  std::string content;
+  content.reserve(before.st_size);
+  std::array<char, 65536> block{};
+  while (const ssize_t count = read(descriptor, block.data(), block.size())) {
+    if (count < 0 && errno != EINTR) ThrowReadError(location);
+    if (count > 0) content.append(block.data(), count);
+  }
+  struct stat after{};
+  if (fstat(descriptor, &after) != 0) ThrowReadError(location);
+  if (S_ISREG(before.st_mode) &&
+      (after.st_size != before.st_size || after.st_mtim.tv_sec != before.st_mtim.tv_sec ||
+       after.st_mtim.tv_nsec != before.st_mtim.tv_nsec)) {
+    throw Error(ErrorCode::kIo, "{} has changed while it was read", location);
+  }
+  return content;
+}
+
+std::string ReadObject(const std::string& location, const AllowedRoots& roots) {
+  try {
+    return GetArrowLibrary().read_whole_file(location, roots);
+  } catch (const Error& error) {
+    if (error.GetCode() != ErrorCode::kNotFound) throw;
+    throw Error(ErrorCode::kNotFound, "{} is no object; a list of ids cannot be a prefix",
                 location);
   }
-  if (IsJsonList(location)) {
-    std::vector<std::string> entries;
-    try {
-      ParseJsonText(text).get_to(entries);
-    } catch (const Json::exception&) {
-      throw Error(ErrorCode::kInvalidInput, "{} is not a JSON array of strings", location);
-    }
-    std::ranges::for_each(entries, visit);
-    return;
+}
+
+IdList CreateList(const std::string& location, std::string content) {
+  const size_t valid_size =
+      std::min(utf8_range::SpanStructurallyValid(content), content.find('\0'));
+  if (valid_size < content.size()) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{}, line {}: the file is not UTF-8 text; save it as UTF-8 with one id per line, "
+                "and neither compressed nor as Parquet",
+                location, std::ranges::count(content.substr(0, valid_size), '\n') + 1);
   }
-  // On later lines, ParseCsvId removes a byte order mark.
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  for (const std::string_view line : absl::StrSplit(text, absl::ByAnyChar("\r\n"))) {
-    if (!line.empty() && line != kByteOrderMark) visit(line);
+  return {location, std::move(content),
+          location.ends_with(".ids.json") ? IdList::Format::kJson : IdList::Format::kLines};
+}
+
+// Calls visit(number, text) for each entry that is not empty.
+void VisitTexts(const IdList& list, const auto& visit) {
+  uint64_t number = 0;
+  const auto visit_next = [&](std::string_view text) {
+    ++number;
+    if (!text.empty()) visit(number, text);
+  };
+  if (list.format == IdList::Format::kJson) {
+    std::vector<std::string> texts;
+    try {
+      ParseJsonText(list.content).get_to(texts);
+    } catch (const Json::exception&) {
+      throw Error(ErrorCode::kInvalidInput, "{} is not a JSON array of strings", list.name);
+    }
+    std::ranges::for_each(texts, visit_next);
+  } else if (list.format == IdList::Format::kArguments) {
+    for (const std::string_view text : absl::StrSplit(list.content, '\0')) visit_next(text);
+  } else {
+    for (std::string_view line : absl::StrSplit(list.content, '\n')) {
+      if (line.ends_with('\r')) line.remove_suffix(1);
+      // Concatenated files have a byte order mark on later lines too.
+      if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+      for (const std::string_view text : absl::StrSplit(line, '\r')) visit_next(text);
+    }
   }
 }
 
-void VisitPossibleIds(std::string_view entry, bool is_numeric, const auto& visit) {
-  if (entry.size() <= kMaxIdBytes) visit(IdView::FromText(entry));
-  // Most ids are the same as a CSV field, which takes longer to parse than to check.
-  const auto is_plain = [](char byte) { return absl::ascii_isalnum(byte) || byte == '-'; };
-  if (std::ranges::all_of(entry, is_plain)) return;
-  const std::string field = ParseCsvId(std::string(entry), is_numeric);
-  if (field != entry && field.size() <= kMaxIdBytes) visit(IdView::FromText(field));
+bool HasDigit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
+
+std::string_view TrimCharacters(std::string_view text, std::string_view characters) {
+  text.remove_prefix(std::min(text.find_first_not_of(characters), text.size()));
+  return text.substr(0, text.find_last_not_of(characters) + 1);
 }
+
+// Reads the entries that are not plain text. A result is valid until the next call.
+class EntryParser {
+ public:
+  explicit EntryParser(const IdList& list) : list_(list) {}
+
+  void ParseEntry(ListEntry& entry) {
+    line_.assign(entry.text).push_back('\n');
+    const CsvRow row = tokenizer_.ParseRow(line_);
+    if (row.status == CsvRowStatus::kUnclosedQuote)
+      list_.RefuseEntry(entry, "has a quote that is not closed");
+    const CsvField field = IsOneField(row) ? row.fields[0] : CsvField{entry.text};
+    CsvIdParser parser(/*is_numeric=*/!list_.has_literal_ids);
+    if (parser.DetectRoundedFloat(field)) {
+      list_.RefuseEntry(entry,
+                        "is a float that may have lost digits; write ids as integers, or in quotes "
+                        "if they are text");
+    }
+    entry.id = parser.ParseId(field);
+    id_text_ = entry.id.ToText();
+    AddReading(entry.text, entry);
+    if (const CsvRow other = backslash_tokenizer_.ParseRow(line_); IsOneField(other))
+      AddReading(other.fields[0].text, entry);
+    // No-break spaces and zero-width spaces.
+    const std::string visible = absl::StrReplaceAll(
+        field.text, {{"\u00A0", " "}, {"\u202F", " "}, {"\u200B", ""}, {kByteOrderMark, ""}});
+    if (visible != field.text) AddReading(TrimCharacters(visible, " "), entry);
+    if (field.is_quoted) return AddReading(RemoveFraction(field.text), entry);
+    // The separators are those of an input. Names contain spaces too, but seldom after a digit.
+    const std::string columns = absl::StrReplaceAll(visible, {{"::", ","}});
+    for (const std::string_view column : absl::StrSplit(columns, absl::ByAnyChar(",;\t|\x01")))
+      AddColumn(column, entry);
+    if (const std::string word = visible.substr(0, visible.find(' ')); HasDigit(word))
+      AddColumn(word, entry);
+  }
+
+ private:
+  bool IsOneField(const CsvRow& row) const {
+    return row.status == CsvRowStatus::kValid && row.text == line_;
+  }
+
+  std::string RemoveFraction(std::string_view text) const {
+    return CsvIdParser(/*is_numeric=*/!list_.has_literal_ids).ParseId({text}).ToText();
+  }
+
+  void AddColumn(std::string_view column, ListEntry& entry) const {
+    AddReading(RemoveFraction(TrimCharacters(column, " \"'{}=")), entry);
+  }
+
+  void AddReading(std::string_view text, ListEntry& entry) const {
+    if (!text.empty() && text != id_text_ && std::ranges::count(entry.other_readings, text) == 0)
+      entry.other_readings.emplace_back(text);
+  }
+
+  const IdList& list_;
+  CsvTokenizer tokenizer_{std::string(1, '\0'), list_.quoting};
+  CsvTokenizer backslash_tokenizer_{std::string(1, '\0'), Quoting::kBackslash};
+  std::string line_;
+  std::string id_text_;
+};
 
 }  // namespace
 
-std::vector<std::string> ReadIdList(const std::string& location, const AllowedRoots& roots) {
-  std::vector<std::string> entries;
-  VisitEntries(location, roots, [&](std::string_view entry) { entries.emplace_back(entry); });
-  return entries;
+IdList IdList::Read(const std::string& location, const AllowedRoots& roots) {
+  if (IsS3Location(location)) return CreateList(location, ReadObject(location, roots));
+  if (roots.empty()) {
+    // Opening a named pipe would otherwise wait for a writer.
+    const int descriptor = open(location.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+    return CreateList(location, ReadDescriptor(descriptor, location, /*allows_pipe=*/false));
+  }
+  const PinnedPath path(ResolveLocation(location, roots));
+  return CreateList(location, ReadDescriptor(path.OpenEntry(O_RDONLY | O_NONBLOCK), location,
+                                             /*allows_pipe=*/false));
 }
 
-IdColumn ListPossibleIds(const std::vector<std::string>& entries, bool is_numeric) {
-  IdColumn ids;
-  for (const std::string& entry : entries)
-    VisitPossibleIds(entry, is_numeric, [&](IdView id) { ids.Append(id); });
-  return ids;
+IdList IdList::ReadOnce(const std::string& location) {
+  if (IsS3Location(location)) return Read(location, {});
+  return CreateList(location, ReadDescriptor(open(location.c_str(), O_RDONLY | O_CLOEXEC), location,
+                                             /*allows_pipe=*/true));
 }
 
-uint64_t VisitUserList(const std::string& location, const AllowedRoots& roots,
-                       const std::function<void(IdView)>& visit) {
-  uint64_t digest = 1;
-  VisitEntries(location, roots, [&](std::string_view entry) {
-    const auto is_separator = [](char byte) { return byte == ',' || byte == ';' || byte == '\t'; };
-    const std::string_view field = absl::StripAsciiWhitespace(entry);
-    const bool is_quoted = field.starts_with('"') && field.find('"', 1) == field.size() - 1;
-    if (!is_quoted && !IsJsonList(location) && std::ranges::any_of(field, is_separator)) {
-      throw Error(ErrorCode::kInvalidInput,
-                  "--exclude-user-file {} has a line with a separator, {:?}; give one id per "
-                  "line, in quotes if it has a comma, a semicolon or a tab",
-                  location, entry.substr(0, kMaxIdBytes));
+IdList IdList::FromArguments(std::string option, const std::vector<std::string>& arguments) {
+  IdList list{.name = std::move(option), .format = Format::kArguments};
+  for (const std::string& argument : arguments) list.content.append(argument).push_back('\0');
+  return list;
+}
+
+Buffer IdList::Encode() const { return Buffer::CopyFrom(name + '\0' + content); }
+
+IdList IdList::Decode(const Buffer& encoded) {
+  std::pair<std::string, std::string> parts =
+      absl::StrSplit(encoded.AsText(), absl::MaxSplits('\0', 1));
+  return CreateList(parts.first, std::move(parts.second));
+}
+
+void IdList::ApplyOptions(const InputOptions& options) {
+  quoting = options.quoting.value_or(Quoting::kStandard);
+  has_literal_ids = options.has_literal_ids;
+}
+
+std::vector<std::string> IdList::ListTexts() const {
+  std::vector<std::string> texts;
+  VisitTexts(*this, [&](uint64_t, std::string_view text) { texts.emplace_back(text); });
+  return texts;
+}
+
+void IdList::VisitEntries(const std::function<void(const ListEntry&)>& visit) const {
+  EntryParser parser(*this);
+  std::optional<std::string_view> first_text;
+  VisitTexts(*this, [&](uint64_t number, std::string_view text) {
+    ListEntry entry{number, text, IdView::FromText(text)};
+    if (format != Format::kJson && !IsPlainId(text) && !(is_exact_id && is_exact_id(text)))
+      parser.ParseEntry(entry);
+    if (entry.id.kind == IdKind::kText && entry.id.text.empty()) return;
+    if (entry.id.text.size() > kMaxIdBytes)
+      RefuseEntry(entry, fmt::format("exceeds the limit of {} bytes for an id", kMaxIdBytes));
+    if (format == Format::kLines) {
+      if (!first_text) first_text = text;
+      entry.may_be_header = text == *first_text && !HasDigit(text);
     }
-    VisitPossibleIds(entry, /*is_numeric=*/true, [&](IdView id) {
-      digest += id.ComputeHash(MixBits(1));
-      visit(id);
-    });
+    visit(entry);
+  });
+}
+
+uint64_t IdList::ComputeDigest() const {
+  uint64_t digest = 1;
+  VisitEntries([&](const ListEntry& entry) {
+    digest += entry.id.ComputeHash(MixBits(1));
+    for (const std::string& text : entry.other_readings)
+      digest += IdView::FromText(text).ComputeHash(MixBits(2));
   });
   return digest;
 }
 
-std::optional<std::string> DescribeTextIds(const std::vector<std::string>& entries) {
-  const auto is_text = [](const std::string& entry) {
-    return IdView::FromText(ParseCsvId(entry, /*is_numeric=*/true)).kind == IdKind::kText;
-  };
-  const auto first_text = std::ranges::find_if(entries, is_text);
-  if (first_text == entries.end()) return std::nullopt;
-  return fmt::format(
-      "the model's item ids are integers, but {} of the {} excluded ids are not, such as {:?}",
-      std::ranges::count_if(entries, is_text), entries.size(), *first_text);
+void IdList::RefuseEntry(const ListEntry& entry, std::string_view cause) const {
+  throw Error(ErrorCode::kInvalidInput, "{}, {} {}: {:?} {}", name,
+              format == Format::kLines ? "line" : "entry", entry.number,
+              entry.text.substr(0, kMaxReportedEntryBytes), cause);
+}
+
+std::string MakeSharedListLocation(const std::string& location) {
+  std::string result = MakeAbsoluteLocation(location);
+  if (IsS3Location(result)) return result;
+  std::error_code ignored;  // The file need not exist on this machine.
+  const std::string path = std::filesystem::path(result).lexically_normal();
+  if (path == "/dev/stdin" || path.starts_with("/dev/fd/") || path.starts_with("/proc/") ||
+      std::filesystem::is_other(result, ignored)) {
+    RefuseFileType(location, /*is_directory=*/false, ErrorCode::kInvalidArgument);
+  }
+  return result;
 }
 
 }  // namespace dsgd

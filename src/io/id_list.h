@@ -1,4 +1,4 @@
-// Reads a file with one id per line, such as that of --exclude-file.
+// A list of ids, such as the file of --exclude-file (journal/design/id-lists.md).
 #pragma once
 
 #include <functional>
@@ -10,21 +10,56 @@
 
 namespace dsgd {
 
-// Returns the non-empty lines of a local or S3 file, or the JSON array of strings in one named
-// *.ids.json. Throws kInvalidInput if it is malformed or a local file cannot be read.
-std::vector<std::string> ReadIdList(const std::string& location, const AllowedRoots& roots = {});
+// It is valid during one visit.
+struct ListEntry {
+  uint64_t number = 0;  // Of its line or array element, from 1.
+  std::string_view text;
+  IdView id;
+  // What `text` would be under other rules: taken literally, split into columns, and so on.
+  std::vector<std::string> other_readings;
+  bool may_be_header = false;
+};
 
-// Returns the ids that `entries` may mean if the model's ids are not at hand: each entry, and what
-// it is as a CSV field. With `is_numeric`, 7.0 is 7. Entries beyond kMaxIdBytes are no ids.
-IdColumn ListPossibleIds(const std::vector<std::string>& entries, bool is_numeric);
+struct IdList {
+  enum class Format : uint8_t {
+    kLines,      // Each line is a CSV field.
+    kJson,       // An array of the ids' exact texts.
+    kArguments,  // CSV fields, each of which ends with a NUL byte.
+  };
 
-// Visits the possible ids of the file of --exclude-user-file, and returns a digest that does not
-// depend on their order. Throws as ReadIdList, and if a line may have a further column.
-uint64_t VisitUserList(const std::string& location, const AllowedRoots& roots,
-                       const std::function<void(IdView)>& visit);
+  // Reads one version of a regular file or an S3 object. One named *.ids.json is JSON. Throws
+  // kInvalidInput unless it is UTF-8 text, and kNotFound or kIo if this machine cannot read it.
+  static IdList Read(const std::string& location, const AllowedRoots& roots);
+  // The same for a command that reads the list once, so that it may be a pipe.
+  static IdList ReadOnce(const std::string& location);
+  static IdList FromArguments(std::string option, const std::vector<std::string>& arguments);
 
-// Returns a warning if some of the excluded `entries` of a model with integer item ids are text. A
-// list may hold items that the model lacks, but such text is a header or a further column.
-std::optional<std::string> DescribeTextIds(const std::vector<std::string>& entries);
+  // For the result of Read.
+  Buffer Encode() const;
+  static IdList Decode(const Buffer& encoded);
+
+  // Takes the job's rules for CSV ids.
+  void ApplyOptions(const InputOptions& options);
+
+  // These throw kInvalidInput if the list is malformed.
+  std::vector<std::string> ListTexts() const;  // The entries as they are written.
+  void VisitEntries(const std::function<void(const ListEntry&)>& visit) const;
+  uint64_t ComputeDigest() const;  // It does not depend on the order of the entries.
+
+  // Throws kInvalidInput with the position and text of `entry`, followed by `cause`.
+  [[noreturn]] void RefuseEntry(const ListEntry& entry, std::string_view cause) const;
+
+  std::string name;  // A location or an option.
+  std::string content;
+  Format format = Format::kLines;
+  Quoting quoting = Quoting::kStandard;
+  bool has_literal_ids = false;
+  // If set, returns whether an entry's text is known to be an id as it is written.
+  std::function<bool(std::string_view)> is_exact_id;
+};
+
+// Returns the location under which workers read a list. Throws kInvalidArgument if it names a
+// pipe, a device or a file descriptor, which would be another file in each process.
+std::string MakeSharedListLocation(const std::string& location);
 
 }  // namespace dsgd

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/json_fields.h"
+#include "io/id_list.h"
 #include "io/location.h"
 #include "io/row_time.h"
 #include "io/synthetic/synthetic_source.h"
@@ -57,6 +58,10 @@ void VisitFields(Options& options, Visitor visit) {
   visit("ratings_header", options.ratings.has_header);
 }
 
+bool IsColumnIndex(const std::string& option) {
+  return option.find_first_not_of("0123456789") == std::string::npos;
+}
+
 void ValidateSeparator(const std::string& separator) {
   if (separator.empty() || separator.size() > kMaxSeparatorBytes ||
       separator.find_first_of("\"\\\r\n") != std::string::npos) {
@@ -90,8 +95,7 @@ void ValidateRatingsInput(const InputOptions& options) {
                 neutral);
   }
   const InputOptions own_options = GetRatingsOptions(options);
-  if (!ratings.time_column && own_options.time_column &&
-      own_options.time_column->find_first_not_of("0123456789") == std::string::npos) {
+  if (!ratings.time_column && own_options.time_column && IsColumnIndex(*own_options.time_column)) {
     throw Error(ErrorCode::kInvalidArgument,
                 "--time-column is an index, so --with-ratings needs --ratings-time-column: a name, "
                 "an index, or none to train on all ratings");
@@ -161,26 +165,32 @@ InputOptions GetRatingsOptions(const InputOptions& options) {
 }
 
 InputOptions GetUserGroupOptions(const InputOptions& options) {
-  return {.inputs = options.user_groups,
-          .item_column = "group",
-          .has_literal_ids = true,  // NA is a country.
-          .max_skipped_rows = options.max_skipped_rows,
-          .is_value_optional = true};
+  // A skipped row would lift its user's restriction, so max_skipped_rows does not apply.
+  InputOptions result = {.inputs = options.user_groups,
+                         .item_column = "group",
+                         .has_literal_ids = options.has_literal_ids,
+                         .is_value_optional = true,
+                         .table = TableKind::kUserGroups};
+  if (options.user_column && !IsColumnIndex(*options.user_column))
+    result.user_column = options.user_column;
+  if (options.quoting == Quoting::kBackslash) result.quoting = options.quoting;
+  return result;
 }
 
-void RunWithTableErrors(std::string_view subject, const std::function<void()>& function) {
+void RunWithTableErrors(TableKind table, const std::function<void()>& function) {
   try {
     function();
   } catch (const Error& error) {
-    const std::string_view message = error.what();
-    const std::string_view option = subject.substr(0, subject.find(','));
+    const bool has_users = table == TableKind::kUserGroups;
+    const std::string_view option = has_users ? "--user-groups" : "--group-items";
+    std::string_view message = error.what();
     if (error.GetCode() != ErrorCode::kInvalidInput || message.starts_with(option)) throw;
-    throw Error(error.GetCode(), "{}: {}", subject, message.substr(0, message.find(". Set --")));
+    message = message.substr(0, std::min(message.find(". Set --"), message.find("; set --")));
+    throw Error(
+        error.GetCode(), "{}, a table with the columns {}: {}", option,
+        has_users ? "user_id and group" : "group and item_id",
+        absl::StrReplaceAll(message, {{has_users ? "the item id" : "the user id", "the group"}}));
   }
-}
-
-void RunWithGroupErrors(const std::function<void()>& function) {
-  RunWithTableErrors("--user-groups, a table with the columns user_id and group", function);
 }
 
 std::string RenameToRatingsOptions(const std::string& message) {
@@ -221,7 +231,7 @@ std::map<std::string, std::string> DescribeTimeOptions(const InputOptions& optio
 
 void MakeInputPathsAbsolute(InputOptions& options) {
   ValidateInputOptions(options);
-  if (auto& file = options.exclude_user_file) file = MakeAbsoluteLocation(*file);
+  if (auto& file = options.exclude_user_file) file = MakeSharedListLocation(*file);
   for (auto* inputs : {&options.inputs, &options.validation_inputs, &options.ratings.inputs,
                        &options.user_groups}) {
     for (std::string& input : *inputs) {

@@ -15,6 +15,9 @@ namespace dsgd {
 // How quotes are written in CSV: as in RFC 4180, as ordinary text, or escaped with a backslash.
 enum class Quoting : uint8_t { kStandard, kNone, kBackslash };
 
+// The tables that are read as an input. One column has the names of groups, and the other has ids.
+enum class TableKind : uint8_t { kUserGroups, kGroupItems };
+
 // Ratings that a job of plays reads as likes and dislikes (io/rated_source.h).
 struct RatingsInput {
   std::vector<std::string> inputs;
@@ -68,6 +71,9 @@ struct InputOptions {
   uint64_t max_skipped_rows = 0;
   // The caller uses only the pairs, so a file needs no value column. It is not part of the JSON.
   bool is_value_optional = false;  // The values are not read either.
+  // Set if the input is such a table. It is not part of the JSON. A null marker such as NA is text
+  // there, and the user column of kUserGroups is user_column if it has that, and else user_id.
+  std::optional<TableKind> table;
   RatingsInput ratings;
   // Tables with the columns user_id and group (model/user_groups.h).
   std::vector<std::string> user_groups;
@@ -85,11 +91,10 @@ InputOptions GetRatingsOptions(const InputOptions& options);
 
 // The same for options.user_groups. Its items are the names of the groups.
 InputOptions GetUserGroupOptions(const InputOptions& options);
-// Calls `function`, and replaces the advice in its errors, whose options do not apply to the table
-// that `subject` describes. That starts with the table's option and a comma.
-void RunWithTableErrors(std::string_view subject, const std::function<void()>& function);
-// The same for options.user_groups.
-void RunWithGroupErrors(const std::function<void()>& function);
+
+// Calls `function`. Its errors get the names of the table and its columns, and lose their advice on
+// options, which apply to the ratings.
+void RunWithTableErrors(TableKind table, const std::function<void()>& function);
 
 // Returns `message` with its column options renamed to those of InputOptions::ratings.
 std::string RenameToRatingsOptions(const std::string& message);

@@ -6,8 +6,10 @@
 #include "base/error.h"
 #include "base/proto.h"
 #include "io/arrow_library.h"
+#include "io/content_evidence.h"
 #include "io/id_list.h"
 #include "io/input_partitions.h"
+#include "io/location.h"
 #include "io/synthetic/synthetic_source.h"
 #include "model/objectives/objective.h"
 #include "model/recent_popularity.h"
@@ -114,7 +116,7 @@ class CombinedSource : public InputSource {
     if (!options.user_groups.empty()) AddGroupSplits(listing);
     if (HasExcludedUsers()) {
       listing.has_distinct_pairs = false;
-      listing.excluded_user_digest = VisitExcludedUsers([](IdView) {});
+      listing.excluded_user_digest = ReadExcludedUsers()->ComputeDigest();
       listing.fingerprint =
           Digest::Compute(listing.fingerprint + std::to_string(listing.excluded_user_digest))
               .ToHex();
@@ -140,13 +142,17 @@ class CombinedSource : public InputSource {
 
   bool HasExcludedUsers() const override { return spec_.options.exclude_user_file.has_value(); }
 
-  uint64_t VisitExcludedUsers(const std::function<void(IdView)>& visit) const override {
+  std::shared_ptr<const IdList> ReadExcludedUsers() const override {
     const std::optional<std::string>& file = spec_.options.exclude_user_file;
-    return file ? VisitUserList(*file, spec_.roots, visit) : 0;
+    if (!file) return nullptr;
+    auto list = std::make_shared<IdList>(IdList::Read(*file, spec_.roots));
+    list->ApplyOptions(spec_.options);
+    return list;
   }
 
   ReleaseHandle CountSteps(std::atomic<uint64_t>& step_count) const override {
-    return IsSynthetic() ? nullptr : GetArrowLibrary().count_steps(step_count);
+    if (IsSynthetic() && !IsS3Location(spec_.options.exclude_user_file.value_or(""))) return {};
+    return GetArrowLibrary().count_steps(step_count);
   }
 
  private:
@@ -167,7 +173,8 @@ class CombinedSource : public InputSource {
 
   void AddGroupSplits(InputListing& listing) const {
     InputListing groups;
-    RunWithGroupErrors([&] { groups = ListInputs(groups_spec_); });
+    RunWithTableErrors(TableKind::kUserGroups, [&] { groups = ListInputs(groups_spec_); });
+    listing.warnings.insert(listing.warnings.end(), groups.warnings.begin(), groups.warnings.end());
     for (InputSplit& split : groups.splits) split.is_validation = true;
     AppendSplits(groups, &SplitDescriptor::set_is_group, listing);
   }
@@ -175,15 +182,17 @@ class CombinedSource : public InputSource {
   SplitSummary ReadGroupSplit(const SplitDescriptor& split,
                               const std::function<void(const RatingBatch&)>& consume) const {
     SplitSummary summary;
-    RunWithGroupErrors([&] {
+    RunWithTableErrors(TableKind::kUserGroups, [&] {
       summary = ReadInputSplit(split, groups_spec_, [&](RatingBatch batch) {
         batch.is_group = true;
         consume(batch);
       });
     });
     // The table must not change the type of the model's ids.
-    return {.skipped_row_count = summary.skipped_row_count,
-            .first_skip_reason = summary.first_skip_reason,
+    ContentEvidence evidence;
+    evidence.set_table_text_row(
+        ParseProto<ContentEvidence>(summary.content_evidence).table_text_row());
+    return {.content_evidence = evidence.SerializeAsString(),
             .depends_on_other_files = summary.depends_on_other_files};
   }
 

@@ -18,6 +18,8 @@
 
 namespace dsgd {
 
+struct IdList;
+
 // Up to about 64K rows. Values are finite.
 struct RatingBatch {
   IdColumn users;
@@ -90,7 +92,7 @@ struct InputListing {
   bool has_distinct_pairs = false;
   bool has_validation_time = false;  // InputOptions::validation_after is set.
   PairRules pair_rules;
-  uint64_t excluded_user_digest = 0;     // From VisitExcludedUsers. The fingerprint covers it.
+  uint64_t excluded_user_digest = 0;     // From ReadExcludedUsers. The fingerprint covers it.
   std::vector<std::string> warnings;     // Signs that the input may not mean what was read.
   std::vector<std::string> csv_layouts;  // Private to the source.
 };
@@ -127,10 +129,8 @@ class InputSource {
 
   // Whether there is an InputOptions::exclude_user_file. ReadSplit does not apply it.
   virtual bool HasExcludedUsers() const { return false; }
-  // Reads that file as VisitUserList does. Returns 0 without one.
-  virtual uint64_t VisitExcludedUsers(const std::function<void(IdView)>& /*visit*/) const {
-    return 0;
-  }
+  // Reads that file. Returns null without one.
+  virtual std::shared_ptr<const IdList> ReadExcludedUsers() const { return nullptr; }
 
   // While the calling thread holds the result, its calls of the methods above increment
   // `step_count` for each listing page, read or decoded batch that completes.

@@ -36,6 +36,11 @@ uint64_t QueryInput::GetSkippedRowCount() const {
   return skipped_row_count_;
 }
 
+void QueryInput::CheckTableIds(IdType id_type) const {
+  const std::lock_guard lock(mutex_);
+  if (id_type != IdType::kString) RequireIntegerTableIds(evidence_);
+}
+
 void QueryInput::AddSkippedRowWarning(std::string_view option,
                                       std::vector<std::string>& warnings) const {
   if (const uint64_t count = GetSkippedRowCount(); count > 0) {

@@ -24,6 +24,9 @@ class QueryInput : public InputSource {
   uint64_t GetSkippedRowCount() const;
   // Appends a warning that names `option` if any row was skipped.
   void AddSkippedRowWarning(std::string_view option, std::vector<std::string>& warnings) const;
+  // For a table of groups that has been read. Throws as RequireIntegerTableIds, unless the model's
+  // `id_type` allows text.
+  void CheckTableIds(IdType id_type) const;
 
  private:
   std::shared_ptr<const InputSource> source_;

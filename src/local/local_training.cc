@@ -67,10 +67,13 @@ std::shared_ptr<const SegmentData> IngestSegment(const LocalTrainingSpec& spec,
   };
   uint64_t initial_shard_bytes = 0;
   for (const Buffer& shard : spec.initial_shards) initial_shard_bytes += shard.size();
+  const std::optional<ModelMetadata>& previous = spec.warm_start_metadata;
   const Ingest ingest({.options = spec.options,
                        .source = OpenInputSource(spec.input, spec.options.objective, {}),
                        .max_skipped_rows = spec.input.max_skipped_rows,
                        .min_item_pairs = spec.input.min_item_pairs,
+                       .previous_excluded_user_count =
+                           previous ? previous->dataset.excluded_user_count.value_or(0) : 0,
                        .memory_limit_bytes = spec.memory_limit_bytes,
                        .held_bytes = initial_shard_bytes,
                        .initial_shard_count = static_cast<uint32_t>(spec.initial_shards.size()),

@@ -1,5 +1,8 @@
 #include "ranking/eligibility_table.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -21,8 +24,6 @@ namespace {
 constexpr size_t kEligibilityBucketCount = 64;
 constexpr size_t kMinBlobItemCount = size_t{1} << 20;
 constexpr size_t kMaxReportedGroupCount = 10;
-constexpr const char* kGroupItemsSubject =
-    "--group-items, a table with the columns group and item_id";
 
 uint64_t HashListedItem(IdView item) { return item.ComputeHash(MixBits(2)); }
 size_t GetEligibilityBucket(uint64_t hash) { return ReduceToRange(hash, kEligibilityBucketCount); }
@@ -31,8 +32,17 @@ size_t GetEligibilityBucket(uint64_t hash) { return ReduceToRange(hash, kEligibi
 InputOptions GetGroupItemOptions(const std::vector<std::string>& group_items) {
   return {.inputs = group_items,
           .user_column = "group",
-          .has_literal_ids = true,  // NA is a country.
-          .is_value_optional = true};
+          .is_value_optional = true,
+          .table = TableKind::kGroupItems};
+}
+
+// Returns what the spellings of a name have in common: de, "DE " and 'DE', or 7, 07 and 7.0.
+std::string NormalizeGroupName(std::string_view name) {
+  std::string result = absl::StrReplaceAll(absl::AsciiStrToLower(RemoveZeroFraction(name)),
+                                           {{"\u00A0", ""}, {"\u200B", ""}});
+  std::erase_if(result,
+                [](char byte) { return absl::ascii_ispunct(byte) || absl::ascii_isspace(byte); });
+  return result.erase(0, result.find_first_not_of('0'));
 }
 
 // Followed by the output of ConcatenateBuffers for an IdColumn and its flags. Those have one more
@@ -54,7 +64,7 @@ Buffer EncodeEligibility(const IdColumn& ids, std::vector<uint8_t> flags) {
 
 void CheckGroupItems(const std::vector<std::string>& group_items, const AllowedRoots& roots) {
   if (group_items.empty()) return;
-  RunWithTableErrors(kGroupItemsSubject, [&] {
+  RunWithTableErrors(TableKind::kGroupItems, [&] {
     QueryInput(GetGroupItemOptions(group_items), Objective::kPlays, roots).ListSplits();
   });
 }
@@ -65,19 +75,23 @@ class EligibilityTable::Builder {
       : spec_(spec), table_(table), has_rows_(spec.group_names.size() + 1) {
     for (size_t group = 0; group < spec.group_names.size(); ++group)
       groups_[IdView::FromText(spec.group_names[group])] = static_cast<GroupIndex>(group);
+    for (const std::string& name : spec.group_names) spellings_[NormalizeGroupName(name)];
     table.unlisted_flags_.resize(spec.group_names.size() / 8 + 1);
     for (Bucket& bucket : table.buckets_) bucket.flags.row_bytes = table.unlisted_flags_.size();
   }
 
   void ReadGroupItems(Executor& executor) {
     const QueryInput source(GetGroupItemOptions(spec_.group_items), Objective::kPlays, spec_.roots);
-    const std::vector<InputSplit> splits = source.ListSplits().splits;
+    const InputListing listing = source.ListSplits();
+    const std::vector<InputSplit>& splits = listing.splits;
+    table_.warnings_ = listing.warnings;
     RunParallelFor(executor, splits.size(), [&](size_t split) {
       source.ReadSplit(splits[split], [&](const RatingBatch& batch) {
         spec_.report_progress();
         AddBatch(batch, split);
       });
     });
+    source.CheckTableIds(spec_.item_id_type);
   }
 
   // A misspelled group would otherwise lift its users' restriction without a sign.
@@ -87,6 +101,14 @@ class EligibilityTable::Builder {
       throw Error(ErrorCode::kInvalidInput,
                   "none of its groups, such as {:?}, is one of the users'",
                   *unknown_groups_.begin());
+    }
+    for (size_t group = 0; group < spec_.group_names.size(); ++group) {
+      const std::string& spelling = spellings_.at(NormalizeGroupName(spec_.group_names[group]));
+      if (has_rows_[group] || spelling.empty()) continue;
+      throw Error(ErrorCode::kInvalidInput,
+                  "it has the group {:?}, but no row for the users' group {:?}, which would get "
+                  "all items; spell the group alike in both tables",
+                  spelling, spec_.group_names[group]);
     }
     for (const std::string& name : unknown_groups_) {
       table_.warnings_.push_back(
@@ -130,12 +152,16 @@ class EligibilityTable::Builder {
     return bucket.flags.GetRow(row);
   }
 
+  void RecordSpelling(const std::string& name) {
+    const auto entry = spellings_.find(NormalizeGroupName(name));
+    if (entry != spellings_.end()) entry->second = std::max(entry->second, name);
+  }
+
   // Returns the rows of the users' groups, and records all groups.
   std::vector<Row> SelectRows(const RatingBatch& batch) {
     std::vector<Row> rows;
     std::vector<bool> has_rows(has_rows_.size());
     std::set<IdView> unknown_groups;
-    CsvIdParser parser(/*is_numeric=*/true);
     auto group = groups_.end();
     for (size_t row = 0; row < batch.values.size(); ++row) {
       const IdView name = batch.users[row];
@@ -144,17 +170,18 @@ class EligibilityTable::Builder {
         unknown_groups.insert(name);
         continue;
       }
-      IdView item = batch.items[row];
-      if (item.kind == IdKind::kText && spec_.item_id_type != IdType::kString)
-        item = parser.ParseId({.text = item.text});
+      const IdView item = batch.items[row];
       rows.push_back({item, HashListedItem(item), group->second});
       has_rows[group->second] = true;
     }
     const std::lock_guard lock(group_mutex_);
     for (size_t index = 0; index < has_rows.size(); ++index) {
-      if (has_rows[index]) has_rows_[index] = true;
+      if (!has_rows[index] || has_rows_[index]) continue;
+      has_rows_[index] = true;
+      RecordSpelling(spec_.group_names[index]);
     }
     for (const IdView name : unknown_groups) {
+      RecordSpelling(name.ToText());
       unknown_groups_.insert(name.ToText());
       if (unknown_groups_.size() > kMaxReportedGroupCount)
         unknown_groups_.erase(std::prev(unknown_groups_.end()));
@@ -183,12 +210,14 @@ class EligibilityTable::Builder {
   std::mutex group_mutex_;                                   // Guards the fields below.
   std::vector<bool> has_rows_;                               // By GroupIndex.
   std::set<std::string> unknown_groups_;                     // The first ones by name.
+  // By the normalized name of each of the users' groups: a name in the input, or "".
+  std::map<std::string, std::string> spellings_;
 };
 
 EligibilityTable::EligibilityTable(const EligibilitySpec& spec, Executor& executor)
     : buckets_(kEligibilityBucketCount) {
   Builder builder(spec, *this);
-  RunWithTableErrors(kGroupItemsSubject, [&] {
+  RunWithTableErrors(TableKind::kGroupItems, [&] {
     if (spec.group_items.empty()) return;
     builder.ReadGroupItems(executor);
     builder.CheckGroups();

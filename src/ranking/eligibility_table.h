@@ -34,7 +34,8 @@ void CheckGroupItems(const std::vector<std::string>& group_items, const AllowedR
 // Its memory follows the distinct items of the input, not the rows. Immutable and thread-safe.
 class EligibilityTable {
  public:
-  // Throws kInvalidInput if the input is malformed, or none of its groups is in spec.group_names.
+  // Throws kInvalidInput if the input is malformed, has none of spec.group_names, or has one of
+  // them only in another spelling.
   EligibilityTable(const EligibilitySpec& spec, Executor& executor);
 
   // Returns a row of GroupFlags.

@@ -6,6 +6,7 @@
 
 #include "io/query_input.h"
 #include "ranking/id_index.h"
+#include "ranking/model_ids.h"
 
 namespace dsgd {
 namespace {
@@ -60,25 +61,44 @@ class GroupTableBuilder {
   std::map<std::string, GroupIndex> numbers_;
 };
 
+// Returns whether `model` has one of `users`.
+bool HasAnyUser(const FactorSource& model, const IdColumn& users, Executor& executor) {
+  std::set<IdView> ids;
+  for (size_t row = 0; row < users.size(); ++row) ids.insert(users[row]);
+  return !FindRows(model, Side::kUsers, ids, executor).empty();
+}
+
 }  // namespace
 
-GroupTable GroupTable::Read(const InputOptions& input, size_t user_count,
+GroupTable GroupTable::Read(const InputOptions& input, const FactorSource& model, size_t user_count,
                             const RowFinder& find_rows, Executor& executor) {
   GroupTableBuilder builder(user_count);
-  uint64_t skipped_row_count = 0;
-  RunWithGroupErrors([&] {
-    if (input.user_groups.empty()) return;
+  if (input.user_groups.empty()) return std::move(builder).Finish();
+  InputListing listing;
+  IdColumn sampled_users;  // Those of one batch.
+  std::once_flag sampling;
+  RunWithTableErrors(TableKind::kUserGroups, [&] {
     const QueryInput source(GetUserGroupOptions(input), Objective::kPlays);
-    const std::vector<InputSplit> splits = source.ListSplits().splits;
-    RunParallelFor(executor, splits.size(), [&](size_t split) {
-      source.ReadSplit(splits[split], [&](const RatingBatch& batch) {
+    listing = source.ListSplits();
+    RunParallelFor(executor, listing.splits.size(), [&](size_t split) {
+      source.ReadSplit(listing.splits[split], [&](const RatingBatch& batch) {
+        std::call_once(sampling, [&] { sampled_users = batch.users; });
         builder.AddBatch(batch, find_rows(batch.users));
       });
     });
-    skipped_row_count = source.GetSkippedRowCount();
+    source.CheckTableIds(model.GetInfo().dataset.user_id_type);
   });
   GroupTable table = std::move(builder).Finish();
-  table.skipped_row_count = skipped_row_count;
+  table.warnings = std::move(listing.warnings);
+  if (table.names.empty() || table.user_counts.back() < user_count) return table;
+  if (user_count >= model.GetInfo().dataset.user_count) RefuseGroupsWithoutUsers();
+  // No selected user has a group. The sample usually shows that another user has one.
+  if (HasAnyUser(model, sampled_users, executor)) return table;
+  const IdColumn users = ListModelIds(model, Side::kUsers, executor);
+  const IdIndex index(users, &executor);
+  Read(
+      input, model, std::max<size_t>(users.size(), model.GetInfo().dataset.user_count),
+      [&](const IdColumn& ids) { return index.FindRows(ids); }, executor);
   return table;
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/executor.h"
 #include "base/id.h"
+#include "io/factor_source.h"
 #include "io/input_options.h"
 #include "model/user_groups.h"
 
@@ -18,17 +19,15 @@ struct GroupTable {
   using RowFinder = std::function<std::vector<uint32_t>(const IdColumn&)>;
 
   // Streams the table, and keeps only the users that `find_rows` maps to [0, user_count). Without
-  // input.user_groups there are no groups. Throws as the functions of model/user_groups.h, except
-  // that no user may have a group.
-  static GroupTable Read(const InputOptions& input, size_t user_count, const RowFinder& find_rows,
-                         Executor& executor);
-
-  bool HasOnlyEmptyGroups() const { return !names.empty() && user_counts.back() == groups.size(); }
+  // input.user_groups there are no groups. Throws as the functions of model/user_groups.h, so some
+  // user of `model` has a group.
+  static GroupTable Read(const InputOptions& input, const FactorSource& model, size_t user_count,
+                         const RowFinder& find_rows, Executor& executor);
 
   std::vector<std::string> names;     // By GroupIndex.
   std::vector<uint64_t> user_counts;  // The same, and then that of the users without a group.
   std::vector<GroupIndex> groups;     // By user row.
-  uint64_t skipped_row_count = 0;
+  std::vector<std::string> warnings;
 };
 
 }  // namespace dsgd

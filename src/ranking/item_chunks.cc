@@ -7,6 +7,8 @@
 
 #include "base/error.h"
 #include "engine/known_item_blobs.h"
+#include "io/excluded_ids.h"
+#include "io/id_list.h"
 #include "ranking/eligibility_table.h"
 #include "ranking/mean_user.h"
 #include "ranking/row_group_ranker.h"
@@ -68,6 +70,11 @@ GroupFlags FindItemFlags(const SegmentBlobs& segment, const std::vector<Shard>& 
   IdColumn ids;
   for (const Shard& column : columns) {
     for (size_t row = 0; row < column.items.ids.size(); ++row) ids.Append(column.items.ids[row]);
+  }
+  if (segment.excluded_list) {
+    const IdList list = IdList::Decode(segment.FetchBlob(*segment.excluded_list));
+    const ExcludedIds excluded(list);
+    for (size_t row = 0; row < ids.size(); ++row) excluded.CheckId(ids[row]);
   }
   return FindEncodedFlags(
       segment.eligibility.size(),

@@ -102,7 +102,7 @@ class TableWriter {
                                   .group_names = summary.groups.names,
                                   .item_id_type = spec_.model.dataset.item_id_type},
                                  executor_);
-    summary.warnings = table.GetWarnings();
+    std::ranges::copy(table.GetWarnings(), std::back_inserter(summary.warnings));
     return table.FindFlags(items_.GetIds());
   }
 
@@ -113,9 +113,9 @@ class TableWriter {
     const IdColumn users = ConcatenateIds(std::move(part_users));
     const IdIndex index(users, &executor_);
     summary.groups = GroupTable::Read(
-        options_.rated_input, users.size(),
+        options_.rated_input, model_, users.size(),
         [&](const IdColumn& ids) { return index.FindRows(ids); }, executor_);
-    if (!options_.selected_ids && summary.groups.HasOnlyEmptyGroups()) RefuseGroupsWithoutUsers();
+    summary.warnings = summary.groups.warnings;
   }
 
   void ReadRatedItems(const InputSource& source) {

@@ -7,19 +7,10 @@
 #include "io/model_layout.h"
 #include "io/model_verification.h"
 #include "ranking/id_index.h"
+#include "ranking/model_ids.h"
 
 namespace dsgd {
 namespace {
-
-IdColumn ListUsers(const FactorSource& source, Executor& executor) {
-  std::vector<IdColumn> parts(source.GetPartCount());
-  RunParallelFor(executor, parts.size(), [&](size_t part) {
-    source.ScanPart(Side::kUsers, part, {}, [&](const FactorBatch& batch) {
-      for (size_t row = 0; row < batch.size(); ++row) parts[part].Append(batch.GetId(row));
-    });
-  });
-  return ConcatenateIds(std::move(parts));
-}
 
 // A part has the model's rows that have not changed, and then those of some parts of the refresh.
 class RefreshedModel final : public FactorSource {
@@ -28,7 +19,7 @@ class RefreshedModel final : public FactorSource {
                  Executor& executor)
       : model_(std::move(model)),
         refresh_(std::move(refresh)),
-        refreshed_users_(ListUsers(*refresh_, executor)),
+        refreshed_users_(ListModelIds(*refresh_, Side::kUsers, executor)),
         user_index_(refreshed_users_, &executor) {
     const DatasetSummary& added = refresh_->GetInfo().dataset;
     DatasetSummary dataset = model_->GetInfo().dataset;

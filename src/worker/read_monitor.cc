@@ -57,12 +57,10 @@ class ReadMonitor::MonitoredSource final : public InputSource {
 
   bool HasExcludedUsers() const override { return source_->HasExcludedUsers(); }
 
-  uint64_t VisitExcludedUsers(const std::function<void(IdView)>& visit) const override {
+  std::shared_ptr<const IdList> ReadExcludedUsers() const override {
     const std::shared_ptr<Call> call = registry_->StartCall(generation_);
-    return source_->VisitExcludedUsers([&](IdView user) {
-      visit(user);
-      ++call->step_count;
-    });
+    const ReleaseHandle counter = source_->CountSteps(call->step_count);
+    return source_->ReadExcludedUsers();
   }
 
  private:

@@ -57,7 +57,7 @@ def test_the_model_is_that_of_a_log_without_the_users(shared_cluster, tmp_path, 
         assert "--exclude-user-file" not in str(status["warnings"])
 
 
-@pytest.mark.parametrize("content", ["user-3\nuser-10\n", ""], ids=["other-ids", "empty"])
+@pytest.mark.parametrize("content", ["user_id\n7003\n7010\n", ""], ids=["other-ids", "empty"])
 def test_a_list_without_a_user_of_the_input_gets_a_warning(shared_cluster, tmp_path, content):
     (tmp_path / "deleted").write_text(content)
     job = [*write_tables(tmp_path / "all", LOG, GROUPS), *JOB, "--objective=plays"]
@@ -75,7 +75,7 @@ def test_a_list_without_a_user_of_the_input_gets_a_warning(shared_cluster, tmp_p
     ("name", "content"),
     [
         ("ids.csv", '\ufeffuser_id\r\n3\r\n\r\n 10 \r\n17.0\r\n"24"\r\n3'),
-        ("users.ids.json", json.dumps(["3", "10", "17", "24", "a,b"])),
+        ("users.ids.json", json.dumps(["3", "10", "17", "24"])),
     ],
 )
 def test_lists_are_read_as_users_save_them(tmp_path, monkeypatch, name, content):
@@ -96,12 +96,13 @@ def test_lists_are_read_as_users_save_them(tmp_path, monkeypatch, name, content)
     ("content", "message"),
     [
         (None, "cannot read"),
-        (b"user_id,deleted_at\n3,2027-01-01\n", "has a line with a separator"),
-        (b'"3","2027-01-01"\n', "has a line with a separator"),
-        ("3\n".encode("utf-16"), "has NUL bytes"),
+        (b"user_id,deleted_at\n3,2027-01-01\n", 'line 2: "3,2027-01-01" is read as'),
+        (b'"3","2027-01-01"\n', 'may mean the id "3"'),
+        (b"3\nuser-10\n", 'line 2: "user-10" is not an integer'),
+        ("3\n".encode("utf-16"), "is not UTF-8 text"),
         ("\n".join(map(str, range(700))).encode(), "leaves no user for training"),
     ],
-    ids=["missing", "columns", "quoted-columns", "utf-16", "all-users"],
+    ids=["missing", "columns", "quoted-columns", "text", "utf-16", "all-users"],
 )
 def test_a_list_that_cannot_be_applied_fails_the_job(shared_cluster, tmp_path, content, message):
     if content:

@@ -114,7 +114,11 @@ def test_csv_gives_the_same_table(directory, tmp_path, options):
     ("text", "exit_code", "message"),
     [
         ("group,item_id\nna,1\n", 1, 'none of its groups, such as "na", is one of the users\''),
-        ("group,item_id\nna,1\nrare,1\n", 0, 'the group "na", which is none of the users\''),
+        ("group,item_id\nUS,1\nrare,1\n", 0, 'the group "US", which is none of the users\''),
+        ("group,item_id\nna,1\nrare,1\n", 1, 'the group "na", but no row for the users\' group'),
+        ("group,item_id\n7.0,1\nrare,1\n", 1, 'the group "7.0", but no row for the users\' group'),
+        ("group,item_id\nrare,1\nrare,track-1\n", 1, "row 3: the id is not an integer"),
+        ("group,item_id\nrare,1\n,2\n", 1, "row 3: the group is empty"),
         ("country,item_id\nNA,1\n", 1, "a table with the columns group and item_id"),
         ("group,item_id\n", 1, "--group-items"),
     ],
@@ -129,7 +133,7 @@ def test_a_table_that_restricts_nobody_is_reported(directory, tmp_path, text, ex
     assert message in result.stderr and output.exists() == (exit_code == 0)
 
 
-@pytest.mark.parametrize(("items", "warning_count"), [(["track-1", 10**6], 1), (range(3000), 0)])
+@pytest.mark.parametrize(("items", "warning_count"), [([10**6], 1), (range(3000), 0)])
 def test_a_group_without_an_item_of_the_model_gets_a_warning(
     directory, shared_cluster, tmp_path, items, warning_count
 ):
@@ -228,6 +232,22 @@ def test_a_promotion_keeps_the_restrictions_after_a_restart(directory, start_clu
     rankings = read_rankings(tmp_path / "model/recommendations.parquet")
     assert rankings[NAMES.index("unknown")] == [] and len(rankings[0]) == 3
     assert not set(EXCLUDED) & {item for items in rankings.values() for item in items}
+
+
+@pytest.mark.filterwarnings("ignore::dsgd.DsgdWarning")
+def test_python_keeps_the_staged_table_of_a_candidate(shared_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("DSGD_BINARY", str(DSGD_BINARY))
+    client = dsgd.Cluster(shared_cluster.cluster_file, staging_directory=tmp_path)
+    options = {"objective": "plays", "rank": 4, "epochs": 1, "validation_fraction": 0.1}
+    options |= {"quality_threshold": 0.99, "publish": tmp_path / "model", "publish_top_k": 3}
+    job = client.submit(PLAYS, "staged", user_groups=GROUPS, group_items=GROUP_ITEMS, **options)
+    with pytest.raises(dsgd.JobFailedError):
+        job.wait(progress=False)
+    assert len(list(tmp_path.glob("dsgd-*"))) == 1
+    client.promote("staged", job.job_id)
+    assert read_rankings(tmp_path / "model/recommendations.parquet")[NAMES.index("unknown")] == []
+    job.get_status()
+    assert not list(tmp_path.glob("dsgd-*"))
 
 
 @pytest.mark.parametrize("blocked_path", ["/withdrawn", "/ranking-"])

@@ -55,10 +55,10 @@ def test_queried_id_may_have_a_zero_fraction(model, query):
     assert run_dsgd_json(*query.format(".0").split(), "--top-k=9", model) == expected
 
 
-def test_warns_about_excluded_text_among_integer_ids(model, tmp_path):
-    (tmp_path / "ids").write_text("501,Title\n502\n999\n")
-    result = run_dsgd_json("recommend", model, "--user=1", "--exclude-file", tmp_path / "ids")
-    assert '1 of the 3 excluded ids are not, such as "501,Title"' in result["warnings"][0]
+def test_excluded_text_among_integer_ids_is_refused(model, tmp_path):
+    (tmp_path / "ids").write_text("item_id\n502\n501,Title\n999\n")
+    query = ["recommend", model, "--user=1", "--exclude-file", tmp_path / "ids"]
+    assert 'line 3: "501,Title" is not an integer' in run_dsgd(*query, expected_exit_code=1).stderr
 
 
 def test_text_id_of_the_model_is_taken_literally(tmp_path):

@@ -149,13 +149,28 @@ def test_ids_of_every_numeric_type(tmp_path):
 def test_exclusions(tmp_path):
     dsgd.train(TRAIN, tmp_path / "model", rank=4)
     model = dsgd.Model(tmp_path / "model")
-    with pytest.warns(dsgd.DsgdWarning, match="1 of the 299999 excluded ids"):
-        result = model.recommend(7, exclude=[*range(2, 300_000), "two\nlines"])
+    with pytest.raises(dsgd.DsgdError, match=r"entry 2: .* is not an integer"):
+        model.recommend(7, exclude=[2, "two\nlines"])
+    result = model.recommend(7, exclude=range(2, 300_000))
     assert sorted(item["id"] for item in result["items"]) == [0, 1]
     result = model.recommend(7, top_k=200, exclude_rated=TRAIN)
     assert result["items"] == model.recommend(7, 200, TRAIN.item_id[TRAIN.user_id == 7])["items"]
     with pytest.warns(dsgd.DsgdWarning, match="has user 7"):
         model.recommend(7, exclude_rated=TRAIN[TRAIN.user_id != 7])
+
+
+def test_no_restriction_is_ignored(tmp_path):
+    dsgd.train(TRAIN, tmp_path / "model", rank=4)
+    model, path = dsgd.Model(tmp_path / "model"), tmp_path / "withdrawn"
+    path.write_text("\n".join(map(str, range(1, 200))))
+    assert [item["id"] for item in model.recommend(7, exclude_file=path)["items"]] == [0]
+    assert model.recommend_for_users([7], exclude_file=path)["items"].to_pylist() == [[0]]
+    with pytest.raises(dsgd.UsageError, match="both set"):
+        model.recommend(7, exclude=[0], exclude_file=path)
+    for option in ("group_items", "user_groups", "exclude_rated", "exclude_file"):
+        for query in (model.recommend, model.recommend_for_users):
+            with pytest.raises(dsgd.UsageError, match=f"{option} is an empty list"):
+                query(7, **{option: []})
 
 
 def test_batch_calls(tmp_path):

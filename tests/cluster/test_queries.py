@@ -48,7 +48,7 @@ def test_recommend_returns_the_best_eligible_items(trained, top_k):
     rated = trained.train[trained.train.user_id == 7].item_id.tolist()
     item_ids = trained.factors.items.ids
     best = item_ids[np.argsort(-trained.scores[7])[:3]].tolist()
-    options = ["--exclude-rated", trained.path.parent / "train.parquet", "--exclude", *best, "none"]
+    options = ["--exclude-rated", trained.path.parent / "train.parquet", "--exclude", *best, 10**6]
     result = run_dsgd_json("recommend", trained.path, "--user", 7, "--top-k", top_k, *options)
     assert not result["fallback"]
     assert_top_items(result, item_ids, trained.scores[7], top_k, {*rated, *best})

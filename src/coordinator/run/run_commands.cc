@@ -31,6 +31,10 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
   if (!IsBeforeTraining(state) || ListSlotHosts(placement).empty()) return definition;
   if (placement.generation() == 0) *definition.mutable_restore() = state.restore();
   definition.set_input_json(Json(spec.input).dump());
+  if (const auto& previous = spec.gate.previous) {
+    definition.set_previous_excluded_user_count(
+        previous->metadata.dataset.excluded_user_count.value_or(0));
+  }
   definition.set_model(spec.model);
   definition.set_reuses_partitions(spec.reuses_segments && !state.has_found_corruption());
   definition.mutable_ingest_nodes()->Assign(placement.nodes().begin(),

@@ -5,6 +5,24 @@
 #include "ingest/shuffle/rounds.h"
 
 namespace dsgd::shuffle {
+namespace {
+
+// A failed export leaves an empty list, which would bring every deleted user back.
+void CheckUnmatchedList(RoundContext& context, DatasetSummary& summary) {
+  const ExcludedUsers& users = context.GetExcludedUsers();
+  if (users.HasOnlyHeader() && context.spec.previous_excluded_user_count > 0) {
+    throw Error(ErrorCode::kInvalidInput,
+                "--exclude-user-file lists no user, but the previous version excluded {}; restore "
+                "the list, or omit the option if no user is to be excluded",
+                context.spec.previous_excluded_user_count);
+  }
+  if (users.empty()) return;
+  summary.input_warnings.emplace_back(
+      "no user of --exclude-user-file has a row in the input, so none was dropped; check the file "
+      "and --user-column");
+}
+
+}  // namespace
 
 void AddPairCount(const RatingGroup& group, RoundContext& context) {
   Totals totals;
@@ -57,11 +75,7 @@ GroupedRatings OfferItemIds(GroupedRatings previous, RoundContext& context, Roun
   facts.summary.rating_count = input.totals.rating_count();
   if (context.spec.source->HasExcludedUsers())
     facts.summary.excluded_user_count = input.totals.excluded_user_count();
-  if (facts.summary.excluded_user_count == 0 && !context.GetExcludedUsers().empty()) {
-    facts.summary.input_warnings.emplace_back(
-        "no user of --exclude-user-file has a row in the input, so none was dropped; check the "
-        "file and --user-column");
-  }
+  if (facts.summary.excluded_user_count == 0) CheckUnmatchedList(context, facts.summary);
   facts.summary.duplicate_count = facts.summary.input_row_count - facts.summary.rating_count;
   const uint32_t predicted_grid_size = facts.layout.grid.size;
   facts.layout = Layout::Choose(context.spec, facts.summary.rating_count);

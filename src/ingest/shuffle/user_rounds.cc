@@ -89,6 +89,17 @@ std::optional<RowTime> ToKnownTime(RowTime time) {
   return time == INT64_MIN || time == INT64_MAX ? std::nullopt : std::optional(time);
 }
 
+// In a column of integers, text can be no user. The evidence includes the excluded users' rows.
+void CheckListedUsers(const InputFacts& facts, RoundContext& context) {
+  const ContentEvidence& evidence = facts.read_totals.content_evidence();
+  if (facts.summary.user_id_type == IdType::kString || evidence.users().has_other_text_id() ||
+      !evidence.users().last_row().empty()) {
+    return;
+  }
+  context.GetExcludedUsers().RequireIntegers();
+  RunWithTableErrors(TableKind::kUserGroups, [&] { RequireIntegerTableIds(evidence); });
+}
+
 }  // namespace
 
 void AddGroupTotals(const RatingGroup& group, const GroupedRatings& ratings,
@@ -249,6 +260,7 @@ PlacedUsers MoveUsers(GroupedRatings previous, RoundContext& context, RoundInput
   facts.summary.user_count = weights.row_count();
   facts.summary.user_text_bytes = weights.text_bytes();
   facts.summary.user_id_type = ChooseIdType(Side::kUsers, weights, facts.read_totals);
+  CheckListedUsers(facts, context);
   if (weights.max_rating_count() == 1 &&
       facts.summary.rating_count >= facts.summary.input_row_count) {
     CheckUniqueUsers(facts.read_totals.content_evidence(), facts.summary.input_row_count);

@@ -20,6 +20,8 @@
 namespace dsgd {
 namespace {
 
+using std::string_literals::operator""s;
+
 // Names are normalized, and lists of them are separated and enclosed by spaces.
 struct Role {
   std::string_view name;
@@ -100,7 +102,9 @@ class ColumnSelector {
     std::vector<ColumnRole> missing_roles;
     for (const ColumnRole role : {kUserRole, kItemRole, kValueRole}) {
       const auto& option = options.*kRoles[role].option;
-      if (!option) {
+      if (role == kUserRole && options.table == TableKind::kUserGroups) {
+        SelectByOption(role, FindTableUserName());
+      } else if (!option) {
         missing_roles.push_back(role);
       } else if (!IsOptional(role) || option != kNoValueColumn) {
         SelectByOption(role, GetColumnOption(role));
@@ -195,6 +199,18 @@ class ColumnSelector {
 
   bool HasName(int index, std::string_view names) const {
     return ContainsName(names, candidates_[index].name);
+  }
+
+  // Another known name, such as account_id, may stand for other ids than those of the ratings.
+  std::string FindTableUserName() const {
+    for (const std::string& name :
+         {request_.options.user_column.value_or("user_id"), "user_id"s, "user"s}) {
+      const auto has_name = [&](auto& column) {
+        return NormalizeName(column.name) == NormalizeName(name);
+      };
+      if (std::ranges::any_of(columns_, has_name)) return name;
+    }
+    return "user_id";
   }
 
   void SelectByOption(ColumnRole role, const std::string& option) {

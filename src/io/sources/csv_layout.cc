@@ -334,8 +334,11 @@ InputLayout CsvLayoutDetector::DetectLayout() const {
   InputLayout layout = SelectCsvColumns();
   if (options.has_literal_ids) return layout;
   const auto rows = std::span(sample_.rows).subspan(first_data_row_);
-  layout.set_has_numeric_users(HasOnlyWholeNumbers(rows, layout, kUserRole));
-  layout.set_has_numeric_items(HasOnlyWholeNumbers(rows, layout, kItemRole));
+  // The name of a group is text as it is written.
+  layout.set_has_numeric_users(options.table != TableKind::kGroupItems &&
+                               HasOnlyWholeNumbers(rows, layout, kUserRole));
+  layout.set_has_numeric_items(options.table != TableKind::kUserGroups &&
+                               HasOnlyWholeNumbers(rows, layout, kItemRole));
   return layout;
 }
 

@@ -259,7 +259,7 @@ class CsvRangeReader {
   bool AcceptTextId(const CsvRow& row, ColumnRole role) {
     const CsvField& field = row.fields[columns_[role]];
     const bool is_literal = field.is_quoted || request_.options.has_literal_ids;
-    const bool is_null = !is_literal && IsNullMarker(field.text);
+    const bool is_null = !is_literal && !request_.options.table && IsNullMarker(field.text);
     if (!is_null && !(role == kUserRole ? users_ : items_).DetectRoundedFloat(field)) {
       ++text_ids_[role].count;
       text_ids_[role].last_row = row_index_;

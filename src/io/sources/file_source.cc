@@ -12,6 +12,7 @@
 #include "io/sources/file_readers.h"
 #include "io/sources/file_system.h"
 #include "io/sources/file_version.h"
+#include "io/sources/group_tables.h"
 #include "io/sources/input_plan.h"
 
 namespace dsgd {
@@ -179,6 +180,7 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
   std::vector<InputFiles> listed_inputs = ListInputFiles(inputs, spec.roots);
   std::vector<PlannedInput> plans(inputs.size());
   RunRequestsInParallel(inputs.size(), [&](size_t index) {
+    CheckTableFiles(listed_inputs[index], spec);
     plans[index] = PlanAndSampleInput(listed_inputs[index], spec);
   });
   std::vector<std::string> side_files;

@@ -50,6 +50,11 @@ RowCollector::RowCollector(const ReadRequest& request, const InputLayout& layout
       window_(TimeWindow::FromOptions(request.options)),
       time_parser_(request.options.time_format) {
   arrow::util::InitializeUTF8();
+  // A later row's number takes a scan, and a CSV column of text has such an id in its first rows.
+  if (request.options.table && (request.split.begin() == 0 || layout.separator().empty() ||
+                                layout.has_numeric_users() || layout.has_numeric_items())) {
+    table_id_role_ = request.options.table == TableKind::kUserGroups ? "user" : "item";
+  }
   if (request.options.time_column && layout.column_indexes(kTimeRole) == kNoColumn) {
     partition_value_ = FindPartitionValue(request, *request.options.time_column).value_or("");
     partition_time_ = time_parser_.ParseText(*partition_value_);
@@ -106,6 +111,10 @@ bool RowCollector::TrySkipRows(RowTime first, RowTime last) {
 }
 
 bool RowCollector::TryAppendBatch(RatingBatch batch) {
+  if (!table_id_role_.empty() &&
+      (table_id_role_ == "user" ? batch.users : batch.items).GetTextBytes() > 0) {
+    return false;
+  }
   if (partition_value_) {
     if (!partition_time_) return false;
     batch.times.assign(batch.values.size(), *partition_time_);
@@ -150,6 +159,7 @@ SplitSummary RowCollector::Finish(ContentEvidence evidence) {
         time_parser_.GetEvidence(request_.split.layout().location(), request_.split.is_rating()),
         evidence);
   }
+  evidence.set_table_text_row(table_text_row_);
   summary_.content_evidence = evidence.SerializeAsString();
   return summary_;
 }
@@ -168,6 +178,10 @@ bool RowCollector::CheckTextId(uint64_t row, std::string_view role, std::string_
     RejectRow(row, fmt::format("the {} id {} is not valid UTF-8", role, QuoteText(text)));
   } else {
     text_bytes_ += text.size();
+    if (!table_id_role_.empty() && role == table_id_role_) {
+      table_text_row_ = fmt::format("{}, {}", request_.location, format_row_(row, false));
+      table_id_role_ = {};
+    }
     return true;
   }
   return false;

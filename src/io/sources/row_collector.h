@@ -111,6 +111,9 @@ class RowCollector {
   size_t text_bytes_ = 0;               // Of the ids in batches_.
   SplitSummary summary_;
   bool has_flushed_ = false;
+  // The role of a table's ids, until one of them is text. Otherwise empty.
+  std::string_view table_id_role_;
+  std::string table_text_row_;  // As in ContentEvidence.
 };
 
 }  // namespace dsgd

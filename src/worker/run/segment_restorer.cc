@@ -45,8 +45,8 @@ class ObservedSource final : public InputSource {
 
   bool HasExcludedUsers() const override { return source_->HasExcludedUsers(); }
 
-  uint64_t VisitExcludedUsers(const std::function<void(IdView)>& visit) const override {
-    return source_->VisitExcludedUsers(visit);
+  std::shared_ptr<const IdList> ReadExcludedUsers() const override {
+    return source_->ReadExcludedUsers();
   }
 
  private:

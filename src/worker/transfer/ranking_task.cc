@@ -10,6 +10,7 @@
 #include "base/proto.h"
 #include "base/resident_size.h"
 #include "base/thread_pool.h"
+#include "io/excluded_ids.h"
 #include "io/id_list.h"
 #include "model/stored_size.h"
 #include "ranking/eligibility_table.h"
@@ -48,14 +49,27 @@ uint64_t MeasureMemoryBudget(uint64_t limit_bytes) {
   return std::max(unused_bytes / kRankingMemoryDivisor, limit_bytes / kMinRankingMemoryDivisor);
 }
 
+// Text ids are compared with the list by the tasks that hold them, so it follows the table's blobs.
+bool HasListBlob(const proto::transfer::Task& task, const Json& metadata) {
+  return task.has_exclude_file() &&
+         ModelInfo::Parse(metadata).dataset.item_id_type == IdType::kString;
+}
+
 SegmentBlobs OpenSegment(const RankingTaskContext& context) {
   const proto::transfer::SegmentBlobs& segment = context.task.segment();
+  std::vector<Digest> eligibility = ParseDigests(segment.eligibility());
+  std::optional<Digest> excluded_list;
+  if (!eligibility.empty() && HasListBlob(context.task, context.metadata)) {
+    excluded_list = eligibility.back();
+    eligibility.pop_back();
+  }
   return {.metadata = context.metadata,
           .first_stripe = segment.first_stripe(),
           .shards = ParseDigests(segment.shards()),
           .known_items = ParseDigests(segment.known_items()),
           .excludes_validation_pairs = segment.excludes_validation_pairs(),
-          .eligibility = ParseDigests(segment.eligibility()),
+          .eligibility = std::move(eligibility),
+          .excluded_list = excluded_list,
           .start_fetch = [&context](const Digest& digest) { return StartFetch(context, digest); }};
 }
 
@@ -63,7 +77,7 @@ SegmentBlobs OpenSegment(const RankingTaskContext& context) {
 
 void CheckItemRestrictions(const proto::transfer::Task& task, const AllowedRoots& roots) {
   CheckGroupItems({task.group_items().begin(), task.group_items().end()}, roots);
-  if (task.has_exclude_file()) ReadIdList(task.exclude_file(), roots);
+  if (task.has_exclude_file()) IdList::Read(task.exclude_file(), roots).ComputeDigest();
 }
 
 std::vector<Buffer> RunEligibilityTask(const RankingTaskContext& context, const AllowedRoots& roots,
@@ -78,19 +92,19 @@ std::vector<Buffer> RunEligibilityTask(const RankingTaskContext& context, const 
     if (dataset.groups.empty()) throw Error(ErrorCode::kConflict, "{}", kNoUserGroupsError);
     for (const GroupCounts& group : dataset.groups) spec.group_names.push_back(group.name);
   }
+  std::optional<IdList> list;
   if (task.has_exclude_file()) {
-    const std::vector<std::string> entries = ReadIdList(task.exclude_file(), roots);
-    const bool is_numeric = dataset.item_id_type != IdType::kString;
-    spec.excluded_ids = ListPossibleIds(entries, is_numeric);
-    if (const auto warning = is_numeric ? DescribeTextIds(entries) : std::nullopt)
-      result.add_warnings(*warning);
+    list = IdList::Read(task.exclude_file(), roots);
+    if (dataset.item_id_type != IdType::kString) ExcludedIds(*list).RequireIntegers();
+    list->VisitEntries([&](const ListEntry& entry) { spec.excluded_ids.Append(entry.id); });
   }
   ThreadPool pool(context.node.thread_count, kRankingNiceIncrement);
   const EligibilityTable table(spec, pool);
   for (const std::string& warning : table.GetWarnings()) result.add_warnings(warning);
   std::vector<Buffer> blobs = table.Encode(pool);
-  for (const Buffer& blob : blobs) result.add_chunk_digests(Digest::Compute(blob.AsText()).ToHex());
   result.set_eligibility_id(ComputeEligibilityId(blobs));
+  if (list && HasListBlob(task, context.metadata)) blobs.push_back(list->Encode());
+  for (const Buffer& blob : blobs) result.add_chunk_digests(Digest::Compute(blob.AsText()).ToHex());
   return blobs;
 }
 

@@ -22,10 +22,12 @@ using proto::transfer::Task;
 
 constexpr Duration kProgressReportInterval = std::chrono::seconds(10);
 
-bool IsRetryable(const Error& error) {
+// A restriction that is not found may be on a mount that only this worker lacks.
+bool IsRetryable(const Error& error, const Task& task) {
   const ErrorCode code = error.GetCode();
   return code == ErrorCode::kIo || code == ErrorCode::kUnavailable ||
-         code == ErrorCode::kResourceExhausted;
+         code == ErrorCode::kResourceExhausted ||
+         (code == ErrorCode::kNotFound && task.kind() == Task::READ_ELIGIBILITY);
 }
 
 std::unique_ptr<FactorSource> OpenImportSource(const std::string& location,
@@ -70,7 +72,7 @@ Buffer ReadPairBlob(const Task& task, const AllowedRoots& roots) {
 struct TransferService::Operation {
   void SetError(const Error& error) {
     result.set_error(error.what());
-    result.set_is_retryable(IsRetryable(error));
+    result.set_is_retryable(IsRetryable(error, task));
   }
 
   Task task;

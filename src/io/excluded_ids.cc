@@ -1,0 +1,112 @@
+#include "io/excluded_ids.h"
+
+#include <absl/strings/ascii.h>
+
+#include "base/error.h"
+#include "io/id_list.h"
+
+namespace dsgd {
+namespace {
+
+constexpr size_t kMinHexadecimalDigitCount = 16;
+constexpr size_t kUuidDigitCount = 32;
+
+// Returns the one spelling of a UUID or a hash: in lower case, without a prefix, and with hyphens
+// exactly if it has 32 digits. Returns nothing for any other id.
+std::optional<std::string> NormalizeHexadecimal(std::string_view text) {
+  if (text.size() < kMinHexadecimalDigitCount) return std::nullopt;
+  if (text.starts_with("0x") || text.starts_with("\\x")) text.remove_prefix(2);
+  std::string digits;
+  digits.reserve(text.size() + 4);
+  for (const char byte : text) {
+    if (byte == '-') continue;
+    if (!absl::ascii_isxdigit(byte)) return std::nullopt;
+    digits.push_back(absl::ascii_tolower(byte));
+  }
+  if (digits.size() < kMinHexadecimalDigitCount) return std::nullopt;
+  if (digits.size() == kUuidDigitCount) {
+    for (const size_t offset : {20, 16, 12, 8}) digits.insert(offset, 1, '-');
+  }
+  return digits;
+}
+
+// Calls visit(id, is_normalized) for each id that `entry` may mean, its own included.
+void VisitReadings(const ListEntry& entry, const auto& visit) {
+  const auto visit_spellings = [&](IdView id) {
+    visit(id, false);
+    if (const auto text = NormalizeHexadecimal(id.text)) visit(IdView::FromText(*text), true);
+  };
+  visit_spellings(entry.id);
+  for (const std::string& text : entry.other_readings) visit_spellings(IdView::FromText(text));
+}
+
+bool IsTextEntry(const ListEntry& entry) {
+  return entry.id.kind == IdKind::kText && !entry.may_be_header;
+}
+
+bool IsColumnName(std::string_view text) {
+  const std::string name = absl::AsciiStrToLower(text);
+  return name == "id" || name.ends_with("_id") || name.starts_with("user");
+}
+
+[[noreturn]] void RefuseChangedList(const IdList& list) {
+  throw Error(ErrorCode::kInvalidInput, "{} has changed while the job read it", list.name);
+}
+
+}  // namespace
+
+ExcludedIds::ExcludedIds(ListLoader load_list, uint64_t hash_key)
+    : load_list_(std::move(load_list)), hash_key_(hash_key) {
+  const std::shared_ptr<const IdList> list = load_list_();
+  if (!list) return;
+  digest_ = list->ComputeDigest();
+  list->VisitEntries([&](const ListEntry& entry) {
+    keys_.insert(ComputeKey(entry.id));
+    has_text_id_ |= IsTextEntry(entry);
+    has_only_header_ = has_only_header_ && entry.may_be_header && IsColumnName(entry.id.text);
+    VisitReadings(entry, [&](IdView id, bool is_normalized) {
+      has_hexadecimal_id_ |= is_normalized;
+      if (id != entry.id) other_keys_.insert(ComputeKey(id));
+    });
+  });
+}
+
+ExcludedIds::ExcludedIds(const IdList& list)
+    : ExcludedIds([&list] { return std::shared_ptr<const IdList>(&list, [](const IdList*) {}); },
+                  MixBits(1)) {}
+
+bool ExcludedIds::Contains(IdView id) const {
+  if (empty()) return false;
+  const Key key = ComputeKey(id);
+  if (keys_.contains(key)) return true;
+  const auto normalized = has_hexadecimal_id_ ? NormalizeHexadecimal(id.text) : std::nullopt;
+  const IdView spelling = normalized ? IdView::FromText(*normalized) : id;
+  const Key spelling_key = spelling == id ? key : ComputeKey(spelling);
+  if (!other_keys_.contains(spelling_key) && (spelling == id || !keys_.contains(spelling_key)))
+    return false;
+  const std::shared_ptr<const IdList> list = load_list_();
+  list->VisitEntries([&](const ListEntry& entry) {
+    VisitReadings(entry, [&](IdView reading, bool) {
+      if (reading != spelling) return;
+      list->RefuseEntry(
+          entry, fmt::format("is read as the id {:?}, but may mean the id {:?}; give one id per "
+                             "line, spelled as in the input, or the exact ids as a JSON array in a "
+                             "file named *.ids.json",
+                             entry.id.ToText(), id.ToText()));
+    });
+  });
+  RefuseChangedList(*list);
+}
+
+void ExcludedIds::RequireIntegers() const {
+  if (!has_text_id_) return;
+  const std::shared_ptr<const IdList> list = load_list_();
+  list->VisitEntries([&](const ListEntry& entry) {
+    if (IsTextEntry(entry))
+      list->RefuseEntry(entry,
+                        "is not an integer, as all ids of that column are; give only the ids");
+  });
+  RefuseChangedList(*list);
+}
+
+}  // namespace dsgd

@@ -1,0 +1,93 @@
+"""No fault of --user-groups or --group-items widens what a user is recommended."""
+
+import pandas as pd
+import pytest
+from support.local_cluster import run_dsgd, run_dsgd_json
+
+JOB = ["--objective=plays", "--rank=2", "--epochs=1"]
+USERS = range(1, 61)
+LICENSED = "group,item_id\nDE,1\n"
+
+
+def format_groups(users, header="user_id,group"):
+    return "".join(f"{line}\n" for line in [header, *(f"{user},DE" for user in users)])
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    path = tmp_path_factory.mktemp("group-tables")
+    rows = "".join(f"{user},{item}\n" for user in USERS for item in (1, 2, 3))
+    (path / "log.csv").write_text(f"user_id,item_id\n{rows}")
+    run_dsgd("train", path / "log.csv", *JOB, "--output", path / "model")
+    return path
+
+
+def write_tables(tmp_path, files):
+    for name, content in {"licensed/current/0.csv": LICENSED, **files}.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(content)
+    return ["--user-groups", tmp_path / "users", "--group-items", tmp_path / "licensed"]
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"users/0.csv": format_groups(USERS[:45]), "users/1.csv": format_groups(map(float, USERS))},
+        {"users/0.csv": format_groups((f"{user},1" for user in USERS), "profile,account,group")},
+        {"users/0.csv": format_groups((f"{user},1" for user in USERS), "profile,user_id,group")},
+    ],
+    ids=["float-ids", "account-column", "user-column"],
+)
+def test_a_table_has_the_ids_of_the_log(directory, tmp_path, files):
+    query = ["recommend", directory / "model", "--all-users", "--output", tmp_path / "table"]
+    run_dsgd(*query, "--user-column=profile", *write_tables(tmp_path, files))
+    assert list(map(list, pd.read_parquet(tmp_path / "table")["items"])) == [[1]] * len(USERS)
+
+
+BAD_USER_GROUPS = {
+    'no column matches "user_id"': {"0.csv": format_groups(USERS, "account_id,group")},
+    "row 62: expected 2 columns": {"0.csv": format_groups(USERS) + "61,DE,Halle\n"},
+    "row 62: the group is empty": {"0.csv": format_groups(USERS) + "61,\n"},
+    "row 62: the id is not an integer": {"0.csv": format_groups([*USERS, "'61'"])},
+    "may have lost digits": {"0.csv": format_groups([*USERS, "1.2E7"])},
+    "no user of --user-groups": {"0.csv": format_groups(range(100, 160))},
+    "license.txt has the table's header": {
+        "0.csv": format_groups(USERS[:30]),
+        "license.txt": format_groups(USERS[30:]),
+    },
+}
+
+
+@pytest.mark.parametrize("message", BAD_USER_GROUPS)
+def test_a_table_that_would_lose_users_is_refused(directory, tmp_path, message):
+    files = {f"users/{name}": content for name, content in BAD_USER_GROUPS[message].items()}
+    options = ["--max-skipped-rows=9", *write_tables(tmp_path, files)]
+    (tmp_path / "selected").write_text("1\n2\n")
+    query, output = ["recommend", directory / "model", *options], ["--output", tmp_path / "output"]
+    for command in [
+        ["train", directory / "log.csv", *JOB, *options[:3], *output],
+        [*query, "--all-users", *output],
+        [*query, "--user-file", tmp_path / "selected", *output],
+        [*query, "--user=1"],
+    ]:
+        assert message in run_dsgd(*command, expected_exit_code=1).stderr
+
+
+def test_a_user_may_lack_a_group(directory, tmp_path):
+    # The model's one user of the table is not in its first batch.
+    files = {"users/0.csv": format_groups([*range(100, 70_000), 2]), "users/README.md": "Markets"}
+    result = run_dsgd_json(
+        "recommend", directory / "model", "--user=1", *write_tables(tmp_path, files)
+    )
+    assert result["group"] is None and len(result["items"]) == 3
+    assert "skipped 1 side file" in result["warnings"][0]
+
+
+@pytest.mark.parametrize("dates", [("2026-06-01", "2027-01-30"), ("20260601", "20270130")])
+def test_snapshots_of_licences_are_not_merged(directory, tmp_path, dates):
+    paths = [f"licensed/dt={date}" for date in dates]
+    write_tables(tmp_path, {f"{path}/0.csv": LICENSED for path in paths})
+    query = ["recommend", directory / "model", "--user=1", "--group=DE", "--group-items"]
+    result = run_dsgd(*query, tmp_path / "licensed", expected_exit_code=1)
+    assert "no time window applies" in result.stderr
+    assert len(run_dsgd_json(*query, tmp_path / paths[1])["items"]) == 1
