@@ -9,16 +9,18 @@ A worker with a notice sets `is_leaving` in its heartbeats. It is then draining 
 service. Its copies do not count toward a commit. The repair and the placement planner choose the targets, in stages:
 
 1. A first staying copy of each version's shards, newest version first. No other copy starts meanwhile, unless a target has stalled.
-2. First copies of checkpoints and segments, which can be recomputed, and second copies. Segments get their second replicas after all have a first.
-3. Third copies only after the worker has exited, so the restart of one worker copies nothing.
+2. Second copies of those, newest version first, and first copies of checkpoints. During both stages a job starts no attempt, pass, slot move or segment copy.
+3. Third copies, and the segments, which can be recomputed. Those get their second replicas after all have a first, and so on.
 
-The leader lets the worker exit once none of its data has both fewer than two staying copies and a target, and an empty transaction has committed.
+The leader lets the worker exit once none of its data has both fewer than three staying copies and a target, and an empty transaction has committed.
+The worker has no timeout by default, since it cannot know how long its machine will last.
 Ingest slots and stored segments are not handed over, since the input gives them again.
 
 | Option | Why not |
 |---|---|
-| A full `cluster drain` | Each restart would copy the whole disk and wait for that, and the stored state would outlast the process |
-| One staying copy | A node that has crashed counts as staying until it times out |
+| A full `cluster drain` | The stored state would outlast the process |
+| Two staying copies | Release 0.6.0. A restart copied nothing, but one planned exit and two crashes lost a version |
+| The newest version's second copies before older versions' first ones | It accepts a certain loss to avoid a possible one |
 | Only workers as recipients | The repair already uses meta nodes below three workers, which saves small versions when all workers leave |
 | Exit when the lease ends | An election that takes over 3 s would end every handover. The worker gives up only if all meta nodes refuse connections |
 | A priority in each target's queue, without stages | Built first. Second copies shared the links with the last first ones, and 4 of 63 blobs were lost in the last row below |
@@ -31,7 +33,13 @@ A new process is ready once no version or checkpoint lacks a copy that has a rea
 Every other node must also have been heard, or have timed out, since the session started. Otherwise a replacement under a new name is ready
 before its predecessor's death is known. Meta nodes wait only while they hold shards.
 
+## The cost of a restart
+
+A worker cannot tell a restart from a removal, so it copies all its shards before it exits, and the surplus is deleted after its return.
+
 ## Measurements
+
+These are of release 0.6.0, which made two copies within 25 s.
 
 `bench/handover.py`: three workers hand a version of 593 MB (2.0M rows of rank 128, 295 bytes each) to three others, twice. TLS on loopback, one disk,
 six CPUs of a shared AMD EPYC machine with a load of about 65 on 32. Three runs each, from the signal to the last exit.

@@ -329,8 +329,10 @@ bool BlobDirectory::IsHandingOver(const std::string& node_name) const {
          state_->GetRepair().IsHandingOver(node_name);
 }
 
-bool BlobDirectory::HasPendingFirstCopies() const {
-  return state_->GetRepair().HasPendingFirstCopies();
+bool BlobDirectory::HasUrgentHandover() const { return state_->GetRepair().HasUrgentHandover(); }
+
+size_t BlobDirectory::CountToleratedFailures() const {
+  return IsSettled() ? state_->GetRepair().CountToleratedFailures() : 0;
 }
 
 size_t BlobDirectory::CountCopies(const std::string& node_name) const {

@@ -103,9 +103,14 @@ class BlobDirectory {
   // Whether the leaving node may hold a blob that has fewer than kHandoverCopyCount copies on
   // staying nodes, and that another node could receive.
   bool IsHandingOver(const std::string& node_name) const;
-  // Whether such a blob belongs to a version, and has no copy on a staying node. All other copying
-  // should wait then. It is false while a target has stalled, since the holders may be cut off.
-  bool HasPendingFirstCopies() const;
+  // Whether such a blob belongs to a version, and has at most one copy on a staying node. All other
+  // traffic should wait then. It is false while a target has stalled, since the holders may be cut
+  // off.
+  bool HasUrgentHandover() const;
+
+  // Returns how many nodes, besides the leaving ones, can fail without the loss of a version's
+  // shard: at most kBlobCopyCount - 1, and 0 until the directory is settled.
+  size_t CountToleratedFailures() const;
 
   // Names the workers that have no room for further copies.
   std::vector<std::string> ListWarnings() const;

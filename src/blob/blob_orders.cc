@@ -35,13 +35,13 @@ void BlobOrders::AddReplication(const std::string& node, const Digest& digest, u
   int64_t position = ++replication_count_;
   // A commit does not wait for the urgent repairs that were queued before it.
   if (priority.level == ReplicationPriority::kUrgent) position = -position;
-  if (priority.level == ReplicationPriority::kFirstCopy) position = -priority.committed_at_ms;
+  if (priority.committed_at_ms > 0) position = -priority.committed_at_ms;
   entry->second = {size, {priority.level, position, digest}};
   target.queue.insert(entry->second.key);
 }
 
-void BlobOrders::SetFirstCopiesOnly(bool is_first_copies_only) {
-  if (!std::exchange(is_first_copies_only_, is_first_copies_only) || is_first_copies_only) return;
+void BlobOrders::SetMaxLevel(ReplicationPriority::Level level) {
+  if (std::exchange(max_level_, level) >= level) return;
   for (const auto& [node, target] : targets_) ScheduleFlush(node);
 }
 
@@ -161,7 +161,7 @@ void BlobOrders::StartReplications(const std::string& node, Target& target) {
     const uint64_t next_bytes = target.queued.at(std::get<Digest>(*target.queue.begin())).size;
     if (target.active_bytes + next_bytes > target.room_bytes) break;
     const auto& [level, position, digest] = *target.queue.begin();
-    if (is_first_copies_only_ && level != ReplicationPriority::kFirstCopy) return;
+    if (level > max_level_) return;
     if (level == ReplicationPriority::kBackground) {
       if (static_cast<double>(background_bytes_) >= max_background_bytes_) {
         throttled_nodes_.insert(node);

@@ -21,14 +21,16 @@ namespace dsgd {
 struct ReplicationPriority {
   // In the order in which a node starts its queued replications.
   enum Level : uint8_t {
-    kFirstCopy,  // Every holder is leaving.
-    kUrgent,     // One holder is staying, or a commit is waiting.
+    kFirstCopy,   // Every holder is leaving.
+    kSecondCopy,  // Of a version's shard with a leaving holder and one that is staying.
+    kUrgent,      // One holder is staying, or a commit is waiting.
+    kThirdCopy,   // A holder is leaving, and two are staying.
     kRoutine,
     kBackground,  // Only versions need it, and two holders are staying.
   };
 
   Level level = kRoutine;
-  // Among first copies the newest version's go first, since a part of each version saves none.
+  // In a handover the newest version goes first, since a part of each version saves none.
   int64_t committed_at_ms = 0;
 };
 
@@ -42,9 +44,8 @@ class BlobOrders {
   // For a replication that exists, it only raises the level.
   void AddReplication(const std::string& node, const Digest& digest, uint64_t size,
                       ReplicationPriority priority);
-  // While it is true, no node starts a replication of another level, since they share the holders'
-  // links.
-  void SetFirstCopiesOnly(bool is_first_copies_only);
+  // No node starts a replication of a later level, since all share the holders' links.
+  void SetMaxLevel(ReplicationPriority::Level level);
   // Bounds the replications of kBackground that are in flight in the whole cluster. A small blob
   // counts as a fraction of one.
   void SetBackgroundLimit(double replication_count);
@@ -101,7 +102,7 @@ class BlobOrders {
   std::map<std::string, Target> targets_;
   std::set<std::string> unflushed_nodes_;
   int64_t replication_count_ = 0;
-  bool is_first_copies_only_ = false;
+  ReplicationPriority::Level max_level_ = ReplicationPriority::kBackground;
   // The limit, and what each replication in flight counts toward it, in bytes.
   double max_background_bytes_ = HUGE_VAL;
   uint64_t background_bytes_ = 0;

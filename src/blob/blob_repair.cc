@@ -41,10 +41,10 @@ bool NeedsHandover(const BlobEntry& blob) {
 }
 
 // Returns the most copies on staying nodes to order now. A handover makes one copy at a time, so
-// that all first copies precede the second ones, and leaves the third until the holders have left.
+// that all first copies precede the second ones, and those the third.
 size_t GetCopyLimit(const BlobEntry& blob) {
   const bool is_awaited =
-      blob.reference_count > blob.version_reference_count + blob.checkpoint_reference_count;
+      blob.version_reference_count == 0 && blob.reference_count > blob.checkpoint_reference_count;
   if (is_awaited || !HasLeavingHolder(blob)) return SIZE_MAX;
   return std::min(kHandoverCopyCount, CountStayingCopies(blob.ListHolders()) + 1);
 }
@@ -53,8 +53,11 @@ ReplicationPriority GetPriority(const BlobEntry& blob) {
   const size_t remaining_count = std::ranges::count_if(
       blob.copies, [](const ReportedCopy& copy) { return !copy.node->is_leaving; });
   if (remaining_count == 0) return {ReplicationPriority::kFirstCopy, blob.committed_at_ms};
+  if (remaining_count == 1 && HasLeavingHolder(blob) && blob.version_reference_count > 0)
+    return {ReplicationPriority::kSecondCopy, blob.committed_at_ms};
   if (remaining_count == 1 || blob.urgent_reference_count > 0)
     return {ReplicationPriority::kUrgent};
+  if (HasLeavingHolder(blob)) return {ReplicationPriority::kThirdCopy, blob.committed_at_ms};
   return {blob.HasJobReference() ? ReplicationPriority::kRoutine
                                  : ReplicationPriority::kBackground};
 }
@@ -124,6 +127,20 @@ bool BlobRepair::IsHandingOver(const std::string& node_name) const {
   const DigestSet& digests = *index_.GetInventory(node_name).digests;
   return std::ranges::any_of(handover_blobs_,
                              [&](const Digest& digest) { return digests.contains(digest); });
+}
+
+// A target may have stalled because the leaving holders are cut off, and nothing waits for those.
+ReplicationPriority::Level BlobRepair::GetMaxLevel() const {
+  if (!stalled_nodes_.empty()) return ReplicationPriority::kBackground;
+  if (!first_copy_shards_.empty()) return ReplicationPriority::kFirstCopy;
+  return second_copy_shards_.empty() ? ReplicationPriority::kBackground
+                                     : ReplicationPriority::kSecondCopy;
+}
+
+size_t BlobRepair::CountToleratedFailures() const {
+  size_t lost_count = shard_counts_.size() - 1;
+  while (lost_count > 0 && shard_counts_.at(lost_count) == 0) --lost_count;
+  return kBlobCopyCount - 1 - lost_count;
 }
 
 void BlobRepair::ScheduleReplications(const Digest& digest, BlobEntry& blob,
@@ -241,13 +258,24 @@ void BlobRepair::OrderReplications(const Digest& digest, BlobEntry& blob) {
 void BlobRepair::RecordPendingWork(const Digest& digest, BlobEntry& blob) {
   const bool is_handed_over = !blob.targets.empty() && NeedsHandover(blob);
   SetMembership(handover_blobs_, digest, is_handed_over);
-  SetMembership(first_copy_shards_, digest,
-                is_handed_over && blob.version_reference_count > 0 &&
-                    GetPriority(blob).level == ReplicationPriority::kFirstCopy);
-  orders_.SetFirstCopiesOnly(HasPendingFirstCopies());
+  const ReplicationPriority::Level level = is_handed_over && blob.version_reference_count > 0
+                                               ? GetPriority(blob).level
+                                               : ReplicationPriority::kRoutine;
+  SetMembership(first_copy_shards_, digest, level == ReplicationPriority::kFirstCopy);
+  SetMembership(second_copy_shards_, digest, level == ReplicationPriority::kSecondCopy);
+  orders_.SetMaxLevel(GetMaxLevel());
   const auto is_readable = [](const ReportedCopy& copy) {
     return copy.node->fault.empty() || HasFullDisk(copy.node);
   };
+  const size_t copy_count = std::ranges::count_if(blob.copies, [&](const ReportedCopy& copy) {
+    return copy.node->is_live && !copy.node->is_leaving && is_readable(copy);
+  });
+  shard_counts_.at(blob.lost_tolerance_count) -= blob.lost_tolerance_count > 0;
+  blob.lost_tolerance_count =
+      blob.version_reference_count > 0
+          ? static_cast<uint8_t>(kBlobCopyCount - std::clamp<size_t>(copy_count, 1, kBlobCopyCount))
+          : 0;
+  shard_counts_.at(blob.lost_tolerance_count) += blob.lost_tolerance_count > 0;
   const auto is_working = [this](const NodeRecord* target) {
     return std::ranges::count(stalled_nodes_, target) == 0;
   };

@@ -1,7 +1,8 @@
 // Orders the copies that referenced blobs lack, and replaces the targets that stall. The blobs of
-// a leaving node are repaired at once, but only as far as its handover needs.
+// a leaving node are repaired at once, one copy at a time.
 #pragma once
 
+#include <array>
 #include <set>
 
 #include "base/event_loop.h"
@@ -39,10 +40,10 @@ class BlobRepair {
   bool IsRepairing() const { return repairing_count_ > 0; }
   // Whether the leaving node holds a blob that lacks copies on staying nodes, and has a target.
   bool IsHandingOver(const std::string& node_name) const;
-  // As BlobDirectory::HasPendingFirstCopies.
-  bool HasPendingFirstCopies() const {
-    return !first_copy_shards_.empty() && stalled_nodes_.empty();
-  }
+  // As BlobDirectory::HasUrgentHandover.
+  bool HasUrgentHandover() const { return GetMaxLevel() <= ReplicationPriority::kSecondCopy; }
+  // As BlobDirectory::CountToleratedFailures.
+  size_t CountToleratedFailures() const;
 
   // For a referenced blob whose copies on `keepers` do not meet its placement.
   void ScheduleReplications(const Digest& digest, BlobEntry& blob, const NodeList& keepers);
@@ -73,6 +74,8 @@ class BlobRepair {
   void OrderReplications(const Digest& digest, BlobEntry& blob);
   bool AddTargets(BlobEntry& blob, BlobPlacement& placement, const NodeList& ignored_targets);
   void RecordPendingWork(const Digest& digest, BlobEntry& blob);
+  // Returns the last level whose replications may start.
+  ReplicationPriority::Level GetMaxLevel() const;
   bool IsLeadingTarget(const NodeRecord& node, const Digest& digest);
   void CancelReplicationsTo(const NodeRecord& node, const std::set<Digest>& advanced_digests);
 
@@ -101,8 +104,11 @@ class BlobRepair {
   TimePoint space_expected_until_;
   DigestSet blobs_without_target_;  // They wait for a node to become eligible.
   DigestSet handover_blobs_;
+  // Those of them that belong to versions, by the copy that they are getting.
   DigestSet first_copy_shards_;
-  size_t repairing_count_ = 0;  // Of BlobEntry::is_being_repaired.
+  DigestSet second_copy_shards_;
+  std::array<size_t, kBlobCopyCount> shard_counts_{};  // By a positive lost_tolerance_count.
+  size_t repairing_count_ = 0;                         // Of BlobEntry::is_being_repaired.
 };
 
 }  // namespace dsgd

@@ -44,6 +44,7 @@ struct BlobEntry {
   uint32_t optional_reference_count = 0;  // Of the version references.
   uint32_t checkpoint_reference_count = 0;
   uint8_t writer_count = 0;  // The copies that its urgent references wait for before they copy it.
+  uint8_t lost_tolerance_count = 0;  // See BlobRepair::CountToleratedFailures.
   bool was_referenced = false;
   bool was_version_shard = false;
   bool is_under_replicated = false;

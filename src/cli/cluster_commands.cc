@@ -218,8 +218,9 @@ void ShowCluster(ApiClient& client, const Output& output) {
   const Json cluster = client.Get("/v1/cluster");
   const Json& nodes = cluster.at("nodes");
   const std::string table = FormatTable(nodes, {"name", "role", "state", "pid", "is_leader"});
-  output.Print(cluster, fmt::format("{}\n\nunder-replicated shards: {}\n{}", table,
-                                    FormatValue(cluster.at("under_replicated")),
+  output.Print(cluster, fmt::format("{}\n\nunder-replicated shards: {}\ntolerated failures: {}\n{}",
+                                    table, FormatValue(cluster.at("under_replicated")),
+                                    FormatValue(cluster.at("tolerated_failure_count")),
                                     FormatStatusPageAddresses(nodes)));
   PrintWarnings(cluster);
 }

@@ -183,6 +183,7 @@ class Coordinator::State {
         {"nodes", nodes.ListNodes(jobs.GetRun())},
         {"under_replicated", blobs.CountUnderReplicatedBlobs() + CountUnderReplicatedSegments() +
                                  versions.CountUnreadManifests()},
+        {"tolerated_failure_count", CountToleratedFailures()},
         {"unreadable_version_count", transfers.GetRestorer().ListLostVersions().size()},
         {"warnings", warnings},
         {"is_settled", membership.IsSettled()},
@@ -239,6 +240,13 @@ class Coordinator::State {
 
   size_t CountUnderReplicatedSegments() const {
     return jobs.GetRun() != nullptr ? jobs.GetRun()->CountUnderReplicatedSegments() : 0;
+  }
+
+  size_t CountToleratedFailures() const {
+    if (!versions.AreManifestsRead()) return 0;
+    const size_t count = blobs.CountToleratedFailures();
+    const JobRun* run = jobs.GetRun();
+    return run != nullptr ? std::min(count, run->CountToleratedFailures()) : count;
   }
 
   void Deliver(Reply reply, CoordinatorResult result) {

@@ -24,7 +24,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeConfig, name, role, cluster_id, token, fa
 
 namespace {
 
-constexpr int kFormatVersion = 2;
+constexpr int kFormatVersion = 3;
 constexpr uint32_t kMaxThreadCount = 4096;
 
 Json Encode(const NodeConfig& config) {
@@ -37,15 +37,22 @@ Json Encode(const NodeConfig& config) {
 // In format 1, `cluster start` wrote an empty allowed_roots to allow any location. Only that
 // command writes a relative data_directory.
 void MigrateFromFormat1(Json& value) {
-  value["format_version"] = kFormatVersion;
+  value["format_version"] = 2;
   if (value.value("data_directory", "").starts_with("../../") &&
       value.at("allowed_roots").empty()) {
     value["allowed_roots"] = nullptr;
   }
 }
 
+// Format 2 stated its default of shutdown_grace_seconds in every file.
+void MigrateFromFormat2(Json& value) {
+  value["format_version"] = kFormatVersion;
+  if (value.value("shutdown_grace_seconds", Json()) == 25) value.erase("shutdown_grace_seconds");
+}
+
 NodeConfig Decode(Json value) {
   if (value.is_object() && value.value("format_version", 0) == 1) MigrateFromFormat1(value);
+  if (value.is_object() && value.value("format_version", 0) == 2) MigrateFromFormat2(value);
   if (!value.is_object() || value.value("format_version", 0) != kFormatVersion) {
     throw Error(ErrorCode::kInvalidArgument, "expected a JSON object with format_version {}",
                 kFormatVersion);

@@ -59,8 +59,8 @@ struct NodeConfig {
   uint32_t host_worker_count = 1;
   // The most disk space for stored segments. -1 selects the memory limit, and 0 stores none.
   int64_t segment_cache_bytes = -1;
-  // On SIGTERM, a worker hands over its data for up to this long.
-  uint32_t shutdown_grace_seconds = 25;
+  // On SIGTERM, a worker hands over its data for up to this long. -1 sets no limit.
+  int32_t shutdown_grace_seconds = -1;
 
   // A file, absolute or relative to `directory`, to which a worker appends its replicas' progress.
   // It shows stalls and repeated sub-epochs. It costs a write per sub-epoch and grows without

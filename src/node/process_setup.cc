@@ -28,13 +28,13 @@ constexpr Duration kIdleCpuTime = 50ms;
 constexpr Duration kNoticePollInterval = 50ms;
 
 // For the signal handler.
-std::atomic<uint32_t> termination_grace_seconds = 0;
+std::atomic<int32_t> termination_grace_seconds = 0;
 std::atomic<bool> has_termination_notice = false;
 
 void HandleTermination(int number) {
   if (number != SIGTERM || termination_grace_seconds == 0 || has_termination_notice.exchange(true))
     _exit(0);
-  alarm(termination_grace_seconds + 1);
+  if (termination_grace_seconds > 0) alarm(static_cast<uint32_t>(termination_grace_seconds) + 1);
 }
 
 void PollNotice(EventLoop& loop, std::function<void()> on_notice) {
@@ -81,7 +81,7 @@ void SetUpNodeProcess(const std::string& node_name) {
   ConfigureAllocator();
 }
 
-void DeferTermination(EventLoop& loop, uint32_t grace_seconds, std::function<void()> on_notice) {
+void DeferTermination(EventLoop& loop, int32_t grace_seconds, std::function<void()> on_notice) {
   termination_grace_seconds = grace_seconds;
   PollNotice(loop, std::move(on_notice));
 }

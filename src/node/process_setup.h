@@ -17,8 +17,8 @@ namespace dsgd {
 void SetUpNodeProcess(const std::string& node_name);
 
 // From now on, the first SIGTERM calls `on_notice` on `loop` instead. The process exits at a second
-// signal, and a second after `grace_seconds` even if `loop` hangs.
-void DeferTermination(EventLoop& loop, uint32_t grace_seconds, std::function<void()> on_notice);
+// signal, and a second after `grace_seconds` even if `loop` hangs, unless that is negative.
+void DeferTermination(EventLoop& loop, int32_t grace_seconds, std::function<void()> on_notice);
 
 // Raises RLIMIT_NOFILE to its hard limit.
 void RaiseDescriptorLimit();

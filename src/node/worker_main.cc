@@ -49,8 +49,10 @@ void RunWorkerNode(const NodeConfig& config) {
   TransferService transfers(runtime.loop, runtime.link, runtime.blobs, config.allowed_roots);
   RegisterWorkerMetricsRoute(runtime);
   DeferTermination(runtime.loop, config.shutdown_grace_seconds, [&] {
-    StartDeparture(runtime.loop, runtime.link, std::chrono::seconds(config.shutdown_grace_seconds),
-                   [] { _exit(0); });
+    std::optional<Duration> grace_period;
+    if (config.shutdown_grace_seconds >= 0)
+      grace_period = std::chrono::seconds(config.shutdown_grace_seconds);
+    StartDeparture(runtime.loop, runtime.link, grace_period, [] { _exit(0); });
   });
   runtime.Serve();
 }

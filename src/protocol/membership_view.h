@@ -12,7 +12,7 @@
 namespace dsgd {
 
 // A leaving worker hands over the data that has fewer copies than this on staying nodes.
-inline constexpr size_t kHandoverCopyCount = 2;
+inline constexpr size_t kHandoverCopyCount = 3;
 
 struct NodeRecord {
   // Whether the node may be given new work or data.

@@ -28,11 +28,14 @@ void PollDeparture(EventLoop& loop, const CoordinatorLink& link, TimePoint deadl
 
 }  // namespace
 
-void StartDeparture(EventLoop& loop, CoordinatorLink& link, Duration grace_period,
+void StartDeparture(EventLoop& loop, CoordinatorLink& link, std::optional<Duration> grace_period,
                     std::function<void()> exit_process) {
-  spdlog::info("handing over data for up to {:.0f} s", ToSeconds(grace_period));
+  spdlog::info("handing over data {}",
+               grace_period ? fmt::format("for up to {:.0f} s", ToSeconds(*grace_period))
+                            : "without a timeout; a second signal ends the process");
   link.AnnounceDeparture();
-  PollDeparture(loop, link, loop.GetTime() + grace_period, std::move(exit_process));
+  PollDeparture(loop, link, grace_period ? loop.GetTime() + *grace_period : TimePoint::max(),
+                std::move(exit_process));
 }
 
 }  // namespace dsgd

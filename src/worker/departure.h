@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/event_loop.h"
 #include "protocol/coordinator_link.h"
@@ -9,9 +10,9 @@
 namespace dsgd {
 
 // Tells the coordinator that this worker is leaving. Calls `exit_process` from the loop once the
-// worker is no longer needed, no coordinator can exist, or `grace_period` has passed. `link` must
-// outlive the callbacks of `loop`.
-void StartDeparture(EventLoop& loop, CoordinatorLink& link, Duration grace_period,
+// worker is no longer needed, no coordinator can exist, or `grace_period`, if set, has passed.
+// `link` must outlive the callbacks of `loop`.
+void StartDeparture(EventLoop& loop, CoordinatorLink& link, std::optional<Duration> grace_period,
                     std::function<void()> exit_process);
 
 }  // namespace dsgd

@@ -9,17 +9,10 @@ import pytest
 from support.local_cluster import has_exited, wait_until
 
 JOB = ("synthetic:ratings=200000,ratings_per_user=10", "--model", "m", "--grid-size", 24)
-# No test waits this long, so a worker that exits has ended its handover.
-LONG_GRACE_SECONDS = 3600
 
 
-def start_nodes(start_cluster, worker_count, grace_seconds=LONG_GRACE_SECONDS):
-    cluster = start_cluster(worker_count, "--meta-nodes", 1)
-    cluster.stop()
-    for name in cluster.list_nodes("worker"):
-        cluster.update_config(name, shutdown_grace_seconds=grace_seconds)
-    cluster.start()
-    return cluster
+def start_nodes(start_cluster, worker_count):
+    return start_cluster(worker_count, "--meta-nodes", 1)
 
 
 def list_blobs(cluster, name):
@@ -59,9 +52,12 @@ def preempt(cluster, names):
         shutil.rmtree(cluster.get_data_directory(name))
 
 
-def start_blocked_handover(start_cluster, grace_seconds):
+def start_blocked_handover(start_cluster, **settings):
     """Returns the cluster and the process of a worker whose leader is paused."""
-    cluster = start_nodes(start_cluster, 1, grace_seconds)
+    cluster = start_nodes(start_cluster, 1)
+    cluster.stop()
+    cluster.update_config("worker-0", **settings)
+    cluster.start()
     cluster.pause("meta-0")
     [process] = send_notice(cluster, ["worker-0"])
     wait_until(lambda: "handing over" in cluster.read_log("worker-0"), "the notice")
@@ -74,7 +70,16 @@ def test_half_of_the_workers_hand_over_a_version(start_cluster, tmp_path):
     leaving = list_holders(cluster, shards[0])[:3]
     preempt(cluster, leaving)
     staying = set(cluster.list_nodes("worker")) - set(leaving)
-    assert count_fewest_copies(cluster, shards, staying) >= 2
+    assert count_fewest_copies(cluster, shards, staying) == 3
+    assert cluster.run_json("model", "export", "m", "--output", tmp_path / "m")["digest"] == digest
+
+
+def test_two_crashes_after_a_planned_exit_lose_no_version(start_cluster, tmp_path):
+    cluster = start_nodes(start_cluster, 6)
+    digest, shards = commit_version(cluster)
+    leaving, *crashing = list_holders(cluster, shards[0])[:3]
+    preempt(cluster, [leaving])
+    cluster.kill(*crashing, wipe=True)
     assert cluster.run_json("model", "export", "m", "--output", tmp_path / "m")["digest"] == digest
 
 
@@ -124,15 +129,25 @@ def test_a_worker_exits_if_no_node_can_receive_its_data(start_cluster):
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
 def test_a_second_signal_ends_the_handover(start_cluster, number):
-    cluster, process = start_blocked_handover(start_cluster, LONG_GRACE_SECONDS)
+    cluster, process = start_blocked_handover(start_cluster)
     process.send_signal(number)
     wait_for_exit([process])
     assert "exiting" not in cluster.read_log("worker-0")
 
 
 def test_the_grace_period_ends_the_handover(start_cluster):
-    _, process = start_blocked_handover(start_cluster, 2)
+    _, process = start_blocked_handover(start_cluster, shutdown_grace_seconds=2)
     wait_for_exit([process])
+
+
+def test_the_default_of_release_0_6_0_sets_no_timeout(start_cluster):
+    cluster, process = start_blocked_handover(
+        start_cluster, format_version=2, shutdown_grace_seconds=25
+    )
+    assert "handing over data without a timeout" in cluster.read_log("worker-0")
+    cluster.resume("meta-0")
+    wait_for_exit([process])
+    assert "nothing remains" in cluster.read_log("worker-0")
 
 
 def test_cluster_stop_hands_nothing_over(start_cluster):

@@ -81,7 +81,7 @@ TEST(Handover, HalfOfTheWorkersHandOverAVersion) {
           const Names names = SelectHalf(script);
           script.WaitForJob();
           Preempt(script, names, interval);
-          EXPECT_GE(CountFewestCopies(script), 2);
+          EXPECT_GE(CountFewestCopies(script), 3);
         },
         [](Scenario& scenario) { scenario.worker_count = 8; });
   }
@@ -94,11 +94,12 @@ TEST(Handover, HalfOfTheWorkersHandOverSegmentsAndACheckpoint) {
         script.WaitUntil([&] { return script.history.state.has_checkpoint(); }, "a checkpoint");
         Preempt(script, names);
         ASSERT_FALSE(script.HasJobEnded());
-        EXPECT_GE(CountFewestCopies(script), 2);
+        EXPECT_GE(CountFewestCopies(script), 3);
         EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
       },
       [](Scenario& scenario) {
         UseLongJob(scenario);
+        scenario.jobs[0].request.options.epochs = 80;  // The job outlasts the handover.
         scenario.jobs[0].request.checkpoint_interval_seconds = 1;
       });
 }
@@ -175,24 +176,44 @@ TEST(Handover, ALeaderThatCannotCommitLetsNoWorkerExit) {
   });
 }
 
-TEST(Handover, TheRestartOfOneWorkerCopiesNoShard) {
+TEST(Handover, OneWorkerLeavesThreeCopiesBehind) {
   ExpectScriptToPass([](Script& script) {
     script.WaitForJob();
-    script.RunFor(10s);
-    size_t packet_count = 0;
-    script.cluster.links.on_send = [&](const Address&, const Address&, Channel channel, Packet&) {
-      packet_count += channel == Channel::kBlobs ? 1 : 0;
-    };
-    CoordinatorLink& link = script.cluster.FindProcess("worker-0")->link;
-    link.AnnounceDeparture();
-    script.WaitUntil([&] { return link.MayExit(); }, "the end of the handover");
-    script.RunFor(5s);
-    script.faults.CrashFor("worker-0", 500ms);
-    script.RunFor(10s);
-    script.cluster.links.on_send = {};
-    EXPECT_EQ(packet_count, 0);
-    EXPECT_TRUE(IsReady(script, "worker-0"));
+    Preempt(script, {"worker-0"});
+    EXPECT_GE(CountFewestCopies(script), 3);
   });
+}
+
+TEST(Handover, AJobStartsNoPassWhileAVersionHasSingleCopies) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForEpoch(1);
+        const Names names = script.ListMembers(0);
+        script.WaitForJob();
+        const std::string job_id = script.SubmitJob(1).at("job_id");
+        const auto get_status = [&] {
+          return script.CallLeader([&](Coordinator& coordinator, Coordinator::Reply reply) {
+            coordinator.GetJob(job_id, std::move(reply));
+          });
+        };
+        for (int step = 0; step < 1000 && get_status().at("epochs_committed") == 0; ++step)
+          script.RunFor(20ms);
+        for (const std::string& name : script.cluster.worker_names)
+          script.cluster.links.blob_send_rates[name] = 1;
+        for (const std::string& name : names) script.faults.PreemptFor(name, kDowntime);
+        script.RunFor(1s);
+        const Json epoch_count = get_status().at("epochs_committed");
+        script.RunFor(5s);
+        const Json status = get_status();
+        EXPECT_EQ(status.at("epochs_committed"), epoch_count);
+        EXPECT_THAT(status.value("waiting_reason", ""), testing::HasSubstr("handing over"));
+        EXPECT_EQ(script.GetClusterStatus().at("tolerated_failure_count"), 0);
+        script.cluster.links.blob_send_rates.clear();
+      },
+      [](Scenario& scenario) {
+        UseLongJob(scenario);
+        AddScriptedJob(scenario, "second", 0);
+      });
 }
 
 TEST(Handover, RandomPreemptionsAmongOtherFaultsKeepEveryPromise) {

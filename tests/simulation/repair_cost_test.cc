@@ -48,6 +48,55 @@ TEST(RepairCost, AJobEndsWithTwoReplicasAndItsVersionHasThreeCopies) {
       UseSlowRepairs);
 }
 
+TEST(RepairCost, ARestartedWorkerIsReadyOnlyAfterTheCommitIfTheRepairIsDeferred) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForEpoch(2);
+        const std::string name = script.ListMembers(0).front();
+        script.faults.CrashFor(name, 500ms);
+        script.RunFor(1s);
+        script.WaitUntil([&] { return script.cluster.FindProcess(name)->link.HasRepairEnded(); },
+                         "readiness");
+        EXPECT_TRUE(script.HasJobEnded() || script.history.state.timer() == RunState::COMMIT);
+      },
+      UseSlowRepairs);
+}
+
+TEST(RepairCost, TheReplacementOfALeavingWorkerIsNotDeferred) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForEpoch(2);
+        const std::string name = script.ListMembers(0).front();
+        script.faults.PreemptFor(name, 200s);
+        script.WaitUntil([&] { return script.cluster.FindProcess(name) == nullptr; }, "the exit");
+        script.RunFor(1s);
+        const Json status = script.GetStatus();
+        EXPECT_EQ(status.at("state"), "training");
+        EXPECT_EQ(status.at("replicas"), 3);
+      },
+      UseSlowRepairs);
+}
+
+TEST(RepairCost, AnAwaitedWorkerCountsAsNoReplica) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForEpoch(2);
+        EXPECT_EQ(script.GetClusterStatus().at("tolerated_failure_count"), 2);
+        const uint64_t generation = script.history.state.placement().generation();
+        const std::string name = script.ListMembers(0).front();
+        script.faults.PauseFor(name, 5s);
+        script.RunFor(3s);
+        const Json status = script.GetStatus();
+        EXPECT_EQ(status.at("generation"), generation);
+        EXPECT_EQ(status.at("replicas"), 2);
+        EXPECT_THAT(status.value("waiting_reason", ""), testing::HasSubstr(name));
+        const Json cluster = script.GetClusterStatus();
+        EXPECT_GT(cluster.at("under_replicated"), 0);
+        EXPECT_EQ(cluster.at("tolerated_failure_count"), 1);
+      },
+      UseSlowRepairs);
+}
+
 TEST(RepairCost, ASegmentWithOneReplicaGetsASecond) {
   ExpectScriptToPass(
       [](Script& script) {

@@ -45,6 +45,10 @@ class WorkerMonitor final : public WorkerView {
   bool HasLittleMemory(const NodeRecord& node) const;
 
   NodeHealth GetHealth(const Node& node) const override;
+  bool IsAwaited(const Node& node) const override {
+    return GetHealth(node) <= NodeHealth::kRetiring &&
+           !membership_.GetNodes().at(node.name()).is_live;
+  }
   bool IsLeaving(const Node& node) const override {
     return GetHealth(node) == NodeHealth::kRetiring &&
            membership_.GetNodes().at(node.name()).is_leaving;

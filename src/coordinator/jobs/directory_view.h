@@ -37,7 +37,7 @@ class DirectoryView final : public BlobView {
     return blobs_.AddWriterReference(std::move(digests), writer_count);
   }
   ReleaseHandle SuspendDeletion() override { return blobs_.ProtectNewBlobs(); }
-  bool HasPendingFirstCopies() const override { return blobs_.HasPendingFirstCopies(); }
+  bool HasUrgentHandover() const override { return blobs_.HasUrgentHandover(); }
   bool HaveExtraCopies(const std::vector<Digest>& digests) const override {
     return blobs_.HaveExtraCopies(digests);
   }

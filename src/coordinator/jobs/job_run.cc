@@ -142,6 +142,8 @@ class JobRun::State {
            (has_unplanned_node_change_ || attempt_->controller.IsHandingOver(name));
   }
 
+  size_t CountToleratedFailures() const { return dsgd::CountToleratedFailures(state_, monitor_); }
+
   size_t CountUnderReplicatedSegments() const {
     const size_t worker_count = context_.membership.CountKnownNodes(NodeRole::kWorker);
     return dsgd::CountUnderReplicatedSegments(state_, monitor_,
@@ -345,7 +347,8 @@ class JobRun::State {
       // After a stall, the job trains another epoch and then tries again.
       if (!is_suspension_requested_ || checkpointer_.IsCheckpointStalled(GetTime()))
         Apply(*held_pass);
-    } else if (!ApplyStep(checkpointer_.PlanStep(state_, passes.GetPass()->spec, GetTime()))) {
+    } else if (!ApplyStep(checkpointer_.PlanStep(state_, passes.GetPass()->spec, GetTime())) &&
+               !blobs_.HasUrgentHandover()) {
       ApplyStep(passes.CheckBarrier(state_));
     }
   }
@@ -645,6 +648,8 @@ size_t JobRun::CountUnderReplicatedSegments() const {
 }
 
 bool JobRun::IsRebuildingReplicas() const { return state_->IsRebuildingReplicas(); }
+
+size_t JobRun::CountToleratedFailures() const { return state_->CountToleratedFailures(); }
 
 bool JobRun::IsHandingOver(const std::string& name) const { return state_->IsHandingOver(name); }
 

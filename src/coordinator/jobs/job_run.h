@@ -78,6 +78,8 @@ class JobRun {
   // Whether training lacks replicas that the workers in service can provide, or has yet to plan for
   // a change of those workers. It is false while the job needs other workers to continue.
   bool IsRebuildingReplicas() const;
+  // Returns how many workers, besides the leaving ones, can fail without a restart of training.
+  size_t CountToleratedFailures() const;
   // Whether the leaving worker may have a segment that too few staying workers have.
   bool IsHandingOver(const std::string& name) const;
 

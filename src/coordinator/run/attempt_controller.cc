@@ -7,6 +7,7 @@
 
 #include "coordinator/run/attempt_state.h"
 #include "coordinator/run/restore_planner.h"
+#include "coordinator/run/run_status.h"
 #include "coordinator/run/segment_handover.h"
 #include "coordinator/run/slot_planner.h"
 #include "coordinator/run/visit_handover.h"
@@ -25,6 +26,17 @@ constexpr Duration kMaxRestartAge = 10s;  // Of an ingest with a straggler.
 constexpr Duration kRepairBatchTime = 20ms;
 constexpr Duration kRepairBatchTimePerNode = 1ms;
 constexpr int kFirstReplicationBatchDivisor = 32;  // Of the attempt's age.
+
+constexpr const char* kHandoverReason = "leaving workers are handing over the versions' shards";
+
+// Returns an empty string if the job awaits no worker.
+std::string DescribeAwaitedWorker(const Placement& placement, const WorkerView& workers) {
+  for (const Node& node : placement.nodes()) {
+    if (workers.IsAwaited(node))
+      return fmt::format("worker {} is silent, and keeps its work until a timeout", node.name());
+  }
+  return "";
+}
 
 // Selects the newest readable checkpoint. A newer one becomes the fallback, since its workers may
 // return while the job waits for their segments or their memory.
@@ -51,6 +63,8 @@ AttemptStep AttemptController::PlanStep(const RunState& state, bool are_replicas
   const auto* wait = std::get_if<AttemptWait>(&step);
   const bool has_reason = wait != nullptr && !wait->reason.empty();
   if (has_reason) waiting_reason_ = wait->reason;
+  if (waiting_reason_.empty()) waiting_reason_ = DescribeAwaitedWorker(state.placement(), workers_);
+  if (waiting_reason_.empty() && blobs_.HasUrgentHandover()) waiting_reason_ = kHandoverReason;
   awaits_absent_workers_ = has_reason && !HasPlacedSegments(state);
   return step;
 }
@@ -89,6 +103,7 @@ void AttemptController::RecordPlacement(TimePoint now) {
 }
 
 AttemptStep AttemptController::StartAttempt(const RunState& state, Instant now) {
+  if (blobs_.HasUrgentHandover()) return AttemptWait{};
   const std::vector<Node> workers = workers_.ListHealthyWorkers();
   if (auto step = outages_.AwaitWorkers(state, workers.size(), now.time)) return *step;
   RunState next = SelectCheckpoint(state, blobs_);
@@ -114,7 +129,11 @@ AttemptStep AttemptController::AwaitIngest(const RunState& state, TimePoint now)
   const Duration return_timeout = is_ingesting_ ? slots.ComputeReturnTimeout() : Duration();
   if (return_timeout == Duration()) slot_absent_since_.reset();
   if (return_timeout > Duration() && !slot_absent_since_) slot_absent_since_ = now;
-  if (slot_absent_since_ && now - *slot_absent_since_ < return_timeout) return AttemptWait{};
+  if (slot_absent_since_ && now - *slot_absent_since_ < return_timeout) {
+    waiting_reason_ = "ingest awaits the return of a worker with cached partitions";
+    return AttemptWait{};
+  }
+  if (is_ingesting_ && blobs_.HasUrgentHandover()) return AttemptWait{};
   if (is_ingesting_) {
     auto moves = slots.MoveLostSlots();
     if (auto* end = std::get_if<AttemptEnd>(&moves)) return std::move(*end);
@@ -219,6 +238,12 @@ bool AttemptController::HasEverySegmentBeenReplicated(const RunState& state) {
   return std::cmp_equal(replicated_segments_.size(), placement.segments_size());
 }
 
+bool AttemptController::LacksReplicas(const RunState& state) const {
+  const size_t worker_count = workers_.ListHealthyWorkers().size();
+  return CountUnderReplicatedSegments(state, workers_,
+                                      std::min<size_t>(spec_.replica_count, worker_count)) > 0;
+}
+
 AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_replicas_needed,
                                                Instant now) {
   defers_repairs_ = repairs_.DefersRepairs(spec_, state, workers_, now.unix_ms);
@@ -250,8 +275,8 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   plan.is_changed |= is_reassigned || is_rerouted;
   plan.removes_failed_member |= is_reassigned || is_rerouted;
   const bool has_unreachable_segment = !plan.unreachable_segments.empty();
-  is_rebuilding_replicas_ =
-      !has_unreachable_segment && (plan.is_changed || plan.has_unfinished_member);
+  is_rebuilding_replicas_ = !has_unreachable_segment &&
+                            (plan.is_changed || plan.has_unfinished_member || LacksReplicas(state));
   // A worker that is excluded for a broken link counts as unreachable, but may still finish passes.
   if (std::exchange(observed_pass_, state.next_pass()) != state.next_pass())
     outages_.RecordProgress();

@@ -32,7 +32,8 @@ class AttemptController {
 
   // Whether the segments have the replicas that the first pass needs.
   bool IsReplicated() const { return is_replicated_; }
-  // Whether the last PlanStep found a repair of the placement that needs no absent worker.
+  // Whether the last PlanStep found replicas missing that the healthy workers could hold, even if
+  // their repair is deferred. It is false while a segment has no reachable replica.
   bool IsRebuildingReplicas() const { return is_rebuilding_replicas_; }
   // Whether it found that the leaving worker has a segment to hand over.
   bool IsHandingOver(const std::string& name) const { return handover_workers_.contains(name); }
@@ -52,6 +53,7 @@ class AttemptController {
   AttemptStep StartAttempt(const RunState& state, Instant now);
   AttemptStep AwaitIngest(const RunState& state, TimePoint now);
   bool HasEverySegmentBeenReplicated(const RunState& state);
+  bool LacksReplicas(const RunState& state) const;
   std::optional<AttemptEnd> CheckForStraggler(const RunState& state, TimePoint now) const;
   AttemptStep UpdatePlacement(const RunState& state, bool are_replicas_needed, Instant now);
   NewPlacement PlaceStandbys(RunState state) const;

@@ -29,12 +29,13 @@ bool HasSpreadReplicas(const Placement& placement, const std::vector<uint32_t>& 
 }
 
 // Leaves the targets whose snapshot has been requested, if the segment can do without the others.
+// A planned exit is no failure, so its replacements are not deferred.
 void DeferRepair(const PlacementInput& input, uint32_t segment, const std::vector<Member>& members,
                  std::vector<uint32_t>& targets) {
   std::vector<uint32_t> staying_nodes;
   for (const Member& member : members) {
-    if (IsMemberInSync(member) && !input.is_leaving(member.node()))
-      staying_nodes.push_back(member.node());
+    if (input.is_leaving(member.node())) return;
+    if (IsMemberInSync(member)) staying_nodes.push_back(member.node());
   }
   if (!HasSpreadReplicas(input.current, staying_nodes, targets, kToleratedFailureCount)) return;
   std::erase_if(targets, [&](uint32_t node) {

@@ -124,7 +124,7 @@ class BlobView {
   virtual ReleaseHandle AddWriterReference(std::vector<Digest> digests, size_t writer_count) = 0;
   virtual ReleaseHandle SuspendDeletion() = 0;  // As ProtectNewBlobs.
   virtual ReleaseHandle AddCheckpointReference(std::vector<Digest> digests) = 0;
-  virtual bool HasPendingFirstCopies() const = 0;
+  virtual bool HasUrgentHandover() const = 0;
   virtual bool HaveExtraCopies(const std::vector<Digest>& digests) const = 0;
 };
 

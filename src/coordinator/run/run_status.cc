@@ -14,6 +14,30 @@ size_t CountInSyncMembers(const proto::job::SegmentPlacement& segment) {
   return std::ranges::count(segment.members(), Member::IN_SYNC, &Member::stage);
 }
 
+// As WorkerView::ListHealth, but by what exists and not by what the placement planner hopes for.
+std::vector<NodeHealth> ListReplicaHealth(const Placement& placement, const WorkerView& workers,
+                                          bool includes_leaving_workers) {
+  std::vector<NodeHealth> health;
+  for (const proto::job::Node& node : placement.nodes()) {
+    const bool is_missing =
+        workers.IsAwaited(node) || (!includes_leaving_workers && workers.IsLeaving(node));
+    health.push_back(is_missing ? NodeHealth::kUnreachable : workers.GetHealth(node));
+  }
+  return health;
+}
+
+size_t CountFewestReplicas(const Placement& placement, const WorkerView& workers,
+                           bool includes_leaving_workers) {
+  if (placement.segments().empty()) return 0;
+  const auto health = ListReplicaHealth(placement, workers, includes_leaving_workers);
+  const auto count_replicas = [&](const proto::job::SegmentPlacement& segment) {
+    return std::ranges::count_if(segment.members(), [&](const Member& member) {
+      return member.stage() == Member::IN_SYNC && health[member.node()] <= NodeHealth::kRetiring;
+    });
+  };
+  return std::ranges::min(placement.segments() | std::views::transform(count_replicas));
+}
+
 std::vector<WorkerProgress> ListWorkerProgress(const Placement& placement,
                                                const WorkerView& workers,
                                                std::optional<uint32_t> pass, uint32_t grid_size) {
@@ -112,16 +136,25 @@ JobStatus DescribeRun(const RunState& state, const WorkerView& workers,
   status.max_sub_epochs_repeated = counters.GetMaxRepeatedSubEpochs(state);
   status.training_bytes_sent = counters.GetBytesSent(state);
   AttemptStatus& attempt = status.attempt.value();
+  attempt.replica_count =
+      CountFewestReplicas(state.placement(), workers, /*includes_leaving_workers=*/true);
   attempt.stored_copy_count = CountStoredCopies(state.placement(), workers);
   attempt.workers = ListWorkerProgress(state.placement(), workers, pass,
                                        status.dataset ? status.dataset->grid_size : 0);
   return status;
 }
 
+size_t CountToleratedFailures(const RunState& state, const WorkerView& workers) {
+  if (IsBeforeTraining(state)) return kToleratedFailureCount;
+  const size_t replica_count =
+      CountFewestReplicas(state.placement(), workers, /*includes_leaving_workers=*/false);
+  return std::max<size_t>(replica_count, 1) - 1;
+}
+
 size_t CountUnderReplicatedSegments(const RunState& state, const WorkerView& workers,
                                     uint32_t replica_count) {
   const Placement& placement = state.placement();
-  const std::vector<NodeHealth> health = workers.ListHealth(placement);
+  const auto health = ListReplicaHealth(placement, workers, /*includes_leaving_workers=*/false);
   return std::ranges::count_if(std::views::iota(0, placement.segments_size()), [&](int segment) {
     return IsUnderReplicated(placement, segment, health, replica_count);
   });

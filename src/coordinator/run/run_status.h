@@ -34,7 +34,8 @@ JobStatus DescribeRun(const RunState& state, const WorkerView& workers,
                       const AttemptCounters& counters, std::optional<uint32_t> pass,
                       int64_t unix_ms);
 
-// As the methods of JobRun.
+// As the methods of JobRun. The replicas of awaited and of leaving workers do not count.
+size_t CountToleratedFailures(const RunState& state, const WorkerView& workers);
 size_t CountUnderReplicatedSegments(const RunState& state, const WorkerView& workers,
                                     uint32_t replica_count);
 std::vector<std::string> ListRing(const RunState& state);

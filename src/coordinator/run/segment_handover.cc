@@ -18,7 +18,7 @@ std::set<std::string> PlanSegmentHandover(const Placement& current, const Worker
   };
   std::set<std::string> awaited_workers;
   std::vector<int> affected_segments;
-  size_t max_staying_count = blobs.HasPendingFirstCopies() ? 0 : kHandoverCopyCount;
+  size_t max_staying_count = blobs.HasUrgentHandover() ? 0 : kHandoverCopyCount;
   for (int segment = 0; segment < current.segments_size(); ++segment) {
     const auto& members = current.segments(segment).members();
     if (std::ranges::none_of(members, is_leaving)) continue;

@@ -15,8 +15,8 @@ namespace dsgd {
 //
 // It also removes from `plan` the new members that would compete with those. A segment with a
 // leaving member gets its second staying replica after all have their first, and its third after
-// that member has left. A segment can be recomputed, so it gets none while a version's shard awaits
-// its first staying copy.
+// all have their second. A segment can be recomputed, so it gets none during an urgent handover of
+// versions.
 std::set<std::string> PlanSegmentHandover(const Placement& current, const WorkerView& workers,
                                           const BlobView& blobs, PlacementPlan& plan);
 

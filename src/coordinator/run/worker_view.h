@@ -40,6 +40,8 @@ class WorkerView {
   virtual Duration GetEarlierSilence(const Node& node) const = 0;
   // Returns the memory limit of a node that is healthy or retiring.
   virtual uint64_t GetMemoryLimit(const Node& node) const = 0;
+  // Whether the node has no session, and is healthy only in that the job awaits its return.
+  virtual bool IsAwaited(const Node& node) const = 0;
   // Whether the node is retiring because its process will exit soon.
   virtual bool IsLeaving(const Node& node) const = 0;
   virtual bool IsSlow(const Node& node) const = 0;

@@ -68,6 +68,7 @@ class FakeWorkers final : public WorkerView {
     return processes[node.incarnation()].is_refusing;
   }
   Duration GetEarlierSilence(const Node& /*node*/) const override { return {}; }
+  bool IsAwaited(const Node& /*node*/) const override { return false; }
   bool IsLeaving(const Node& node) const override {
     return processes[node.incarnation()].is_leaving;
   }
@@ -102,7 +103,7 @@ class FakeWorkers final : public WorkerView {
 class FakeBlobs final : public BlobView {
  public:
   bool AreReadable(const std::vector<Digest>& /*digests*/) const override { return are_readable; }
-  bool HasPendingFirstCopies() const override { return has_pending_first_copies; }
+  bool HasUrgentHandover() const override { return has_urgent_handover; }
   bool AreDurable(const std::vector<Digest>& /*digests*/) const override { return are_durable; }
   std::map<std::string, size_t> CountCopiesByNode(
       const std::vector<Digest>& /*digests*/) const override {
@@ -125,7 +126,7 @@ class FakeBlobs final : public BlobView {
   }
 
   bool are_readable = true;
-  bool has_pending_first_copies = false;
+  bool has_urgent_handover = false;
   bool are_durable = false;
   size_t reference_count = 0;
   size_t suspension_count = 0;

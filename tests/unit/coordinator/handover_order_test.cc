@@ -58,21 +58,33 @@ class ShardHandoverTest : public testing::Test {
   std::vector<ReleaseHandle> references_;
 };
 
-TEST_F(ShardHandoverTest, FirstCopiesPrecedeSecondOnesAndThirdOnesWait) {
+TEST_F(ShardHandoverTest, FirstCopiesPrecedeSecondOnesAndThoseTheThird) {
   const Digests scarce = AddVersion(kLeavingWorkers, 1);
   const Digests newer = AddVersion({"worker-0", "worker-1", "worker-3"}, 2);
   cluster_.links.blob_send_rates["worker-3"] = 10'000;
   AnnounceDepartures();
   const BlobDirectory& blobs = cluster_.leader->blobs;
-  ASSERT_TRUE(RunUntil([&] { return blobs.HasPendingFirstCopies(); }));
-  ASSERT_TRUE(RunUntil([&] { return !blobs.HasPendingFirstCopies(); }));
-  EXPECT_EQ(CountShards(scarce, 1), kShardCount);
+  ASSERT_TRUE(RunUntil([&] { return blobs.HasUrgentHandover(); }));
+  EXPECT_EQ(blobs.CountToleratedFailures(), 0);
+  ASSERT_TRUE(RunUntil([&] { return CountShards(scarce, 1) == kShardCount; }));
   EXPECT_LT(CountShards(scarce, 2) + CountShards(newer, 2), kShardCount);
 
-  ASSERT_TRUE(RunUntil([&] { return !blobs.IsHandingOver("worker-0"); }));
+  ASSERT_TRUE(RunUntil([&] { return !blobs.HasUrgentHandover(); }));
   EXPECT_EQ(CountShards(scarce, 2) + CountShards(newer, 2), 2 * kShardCount);
-  cluster_.simulator.RunFor(10s);
-  EXPECT_EQ(CountShards(scarce, 3) + CountShards(newer, 3), 0);
+  EXPECT_LT(CountShards(scarce, 3) + CountShards(newer, 3), kShardCount / 2);
+  EXPECT_EQ(blobs.CountToleratedFailures(), 1);
+
+  ASSERT_TRUE(RunUntil([&] { return !blobs.IsHandingOver("worker-0"); }));
+  EXPECT_EQ(CountShards(scarce, 3) + CountShards(newer, 3), 2 * kShardCount);
+  EXPECT_EQ(blobs.CountToleratedFailures(), 2);
+}
+
+TEST_F(ShardHandoverTest, AVersionThatAJobReadsGetsOneCopyAtATimeToo) {
+  const Digests shards = AddVersion(kLeavingWorkers, 1);
+  references_.push_back(cluster_.leader->blobs.AddReference(shards, /*is_urgent=*/false));
+  AnnounceDepartures();
+  ASSERT_TRUE(RunUntil([&] { return CountShards(shards, 1) == kShardCount; }));
+  EXPECT_LT(CountShards(shards, 2), kShardCount / 4);
 }
 
 TEST_F(ShardHandoverTest, NoSecondCopyCompetesWithTheLastFirstCopy) {
@@ -106,8 +118,10 @@ TEST_F(ShardHandoverTest, TheNewestVersionGoesFirst) {
   const Digests newest = AddVersion(kLeavingWorkers, 3);
   const Digests older = AddVersion(kLeavingWorkers, 2);
   AnnounceDepartures();
-  ASSERT_TRUE(RunUntil([&] { return CountShards(newest, 1) == kShardCount; }));
-  EXPECT_LT(CountShards(oldest, 1) + CountShards(older, 1), kShardCount);
+  for (const int copy_count : {1, 2, 3}) {
+    ASSERT_TRUE(RunUntil([&] { return CountShards(newest, copy_count) == kShardCount; }));
+    EXPECT_LT(CountShards(oldest, copy_count) + CountShards(older, copy_count), kShardCount);
+  }
 }
 
 // Workers 0 to 2 are leaving and hold one segment, to which the plan adds workers 3 to 5.
@@ -142,16 +156,17 @@ class SegmentHandoverTest : public testing::Test {
   std::set<std::string> awaited_workers_;
 };
 
-TEST_F(SegmentHandoverTest, ASegmentGetsOneReplicaAtATimeUpToTwo) {
+TEST_F(SegmentHandoverTest, ASegmentGetsOneReplicaAtATimeUpToThree) {
   EXPECT_THAT(PlanMembers(0), testing::ElementsAre(0, 1, 2, 3));
   EXPECT_THAT(PlanMembers(1), testing::ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(PlanMembers(2), testing::ElementsAre(0, 1, 2, 3, 4, 5));
   EXPECT_THAT(awaited_workers_, testing::ElementsAreArray(kLeavingWorkers));
-  EXPECT_THAT(PlanMembers(2), testing::ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(PlanMembers(3), testing::ElementsAre(0, 1, 2, 3, 4, 5));
   EXPECT_THAT(awaited_workers_, testing::IsEmpty());
 }
 
-TEST_F(SegmentHandoverTest, ASegmentWaitsForTheFirstCopiesOfVersions) {
-  blobs_.has_pending_first_copies = true;
+TEST_F(SegmentHandoverTest, ASegmentWaitsForAnUrgentHandoverOfVersions) {
+  blobs_.has_urgent_handover = true;
   EXPECT_THAT(PlanMembers(0), testing::ElementsAre(0, 1, 2));
   EXPECT_THAT(awaited_workers_, testing::ElementsAreArray(kLeavingWorkers));
 }

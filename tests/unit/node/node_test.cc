@@ -79,7 +79,7 @@ TEST_F(NodeFilesTest, ConfigErrorsNameTheFieldButNeverTheToken) {
   EXPECT_EQ(NodeConfig::Read(config.GetPath()).address, "[::1]:7400");
   const Json original = Json::parse(ReadConfigFile(config.GetPath()));
   const Json changes = {
-      {"threads", 4}, {"role", "leader"}, {"thread_count", -1}, {"format_version", 3}};
+      {"threads", 4}, {"role", "leader"}, {"thread_count", -1}, {"format_version", 4}};
   for (const auto& [key, value] : changes.items()) {
     Json changed = original;
     changed[key] = value;

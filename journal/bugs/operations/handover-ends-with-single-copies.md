@@ -1,0 +1,17 @@
+# A leaving worker exited while it held last copies, and made no third ones
+
+**Found by** independent testers (language models). Three of six workers on slow links got SIGTERM, exited after 25 s, and the version was unreadable. One clean exit and two crashes
+lost a version too. Half of 62 workers left a fifth of the shards with one copy, which no status showed. On 300 workers a restarting ingest starved the handover.
+
+**Causes.** The default of `shutdown_grace_seconds` guessed the provider's notice. The handover stopped at two copies. Only first copies had an order and a
+priority. The shards of a version that a job also read got all their copies at once, with the priority of first ones.
+
+**Fix.** By default only the leader or a signal ends a handover, which has three stages ([design](../../design/handover.md)). Until every version has two staying copies, a job starts no
+attempt, pass, slot move or segment copy. `tolerated_failure_count` is the fewest staying copies of a shard or a segment, minus one.
+Every `node.json` of format 2 states the old default, so 25 in such a file is read as no limit.
+
+**Cost.** A restart [copies the worker's shards and segments](../../design/handover.md#the-cost-of-a-restart). Without a leader, a worker waits for its supervisor's SIGKILL.
+A pass or an ingest that is running continues beside the handover: pausing it would look like a broken link to the detectors.
+
+**Tests.** `tests/unit/coordinator/handover_order_test.cc`, `tests/simulation/handover_test.cc` and `tests/cluster/test_handover.py`. `OneWorkerLeavesThreeCopiesBehind` replaces the test that a restart
+copies nothing. The job of `HalfOfTheWorkersHandOverSegmentsAndACheckpoint` has 80 epochs instead of 60, since in one seed it ended before the third stage did.
