@@ -179,16 +179,21 @@ void EtcdMetaStore::SendCommit() {
     writes.push_back(key_digest_.ApplyWrites(writes));
     writes.push_back(MakePut(keys_.sequence, std::to_string(++sequence_number_)));
   }
-  request_ = client_.Execute(
-      MakeTransaction(std::move(comparisons), std::move(writes), {MakeGet(keys_.leader)}),
-      [this, operation_count](const Json& response) {
-        // Within the term, only another copy of this request can have advanced the sequence key.
-        if (HasSucceeded(response) || term_.Matches(GetEntry(response, 0))) {
-          FinishOperations(operation_count);
-        } else {
-          std::function{on_superseded_}();
-        }
-      });
+  request_ =
+      client_.Execute(MakeTransaction(std::move(comparisons), std::move(writes),
+                                      {MakeGet(keys_.leader), MakeGet(keys_.sequence)}),
+                      [this, operation_count](const Json& response) {
+                        // Within the term, only another copy of this request can have advanced the
+                        // sequence key. Any other value shows that etcd has gone back, and the next
+                        // term finds what it has lost.
+                        if (HasSucceeded(response) ||
+                            (term_.Matches(GetEntry(response, 0)) &&
+                             GetEntry(response, 1).value == std::to_string(sequence_number_))) {
+                          FinishOperations(operation_count);
+                        } else {
+                          std::function{on_superseded_}();
+                        }
+                      });
 }
 
 // The pages form one snapshot without pinning a revision, which could be compacted: no other node

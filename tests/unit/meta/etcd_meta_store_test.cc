@@ -294,6 +294,22 @@ TEST_F(EtcdMetaStoreTest, EarlierTermCannotWriteOrConfirm) {
   EXPECT_THAT(ReadPrefix(""), testing::IsEmpty());
 }
 
+TEST_F(EtcdMetaStoreTest, ACommitToAnEarlierStateOfTheTermEndsTheTerm) {
+  EtcdMetaStore store(client_, keys_, {store_->GetTerm()}, [&] { loop_.Stop(); });
+  for (const char* value : {"first", "second"}) {
+    store.Commit({{"key", value}}, [&] { loop_.Stop(); });
+    loop_.Run();
+  }
+  const auto rollback = client_.Execute(MakeTransaction({}, {MakePut(keys_.sequence, "1")}),
+                                        [&](const Json&) { loop_.Stop(); });
+  loop_.Run();
+  store.Commit({{"key", "third"}}, [&] {
+    ADD_FAILURE() << "a write that etcd has refused was confirmed";
+    loop_.Stop();
+  });
+  loop_.Run();
+}
+
 TEST_F(EtcdMetaStoreTest, SnapshotSpansPagesAndOmitsArchive) {
   KeyValueMap expected = {{"archive", "before"}, {"archive0", "after"}, {"\xff\xff", "last"}};
   for (int index = 0; index < 600; ++index) {
