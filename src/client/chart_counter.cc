@@ -6,17 +6,27 @@
 #include <atomic>
 #include <utility>
 
+#include "io/input_source.h"
 #include "model/recent_popularity.h"
 #include "scoring/top_k.h"
 
 namespace dsgd {
 namespace {
 
-// Keeps the first entry of each pair, which is recent only if all are.
-void MergeRepeatedPairs(std::vector<uint64_t>& pairs) {
+void MergeRepeatedPairs(std::vector<ChartCounter::Pair>& pairs) {
   std::ranges::sort(pairs);
-  const auto repeats = std::ranges::unique(pairs, {}, [](uint64_t key) { return key >> 1; });
-  pairs.erase(repeats.begin(), repeats.end());
+  size_t merged_count = 0;
+  for (const ChartCounter::Pair& pair : pairs) {
+    ChartCounter::Pair* last = merged_count > 0 ? &pairs[merged_count - 1] : nullptr;
+    if (last == nullptr || last->user != pair.user || last->item != pair.item) {
+      pairs[merged_count++] = pair;
+      continue;
+    }
+    last->play_sum += pair.play_sum;
+    last->rating_sum += pair.rating_sum;
+    last->is_recent &= pair.is_recent;
+  }
+  pairs.resize(merged_count);
 }
 
 }  // namespace
@@ -30,15 +40,16 @@ ChartCounter::ChartCounter(const FactorTable& users, const FactorTable& items,
   }
 }
 
-void ChartCounter::AddRow(const TestRow& row, std::vector<uint64_t>& pairs) {
+void ChartCounter::AddRow(const TestRow& row, std::vector<Pair>& pairs) {
   const Age age = row.is_recent ? kRecent : kOld;
   const std::atomic_ref ages(item_ages_[row.item]);
   if ((ages.load(std::memory_order_relaxed) & age) == 0) ages.fetch_or(age);
-  if (!is_chart_user_[row.user] || row.value < 0) return;
-  pairs.push_back(uint64_t{row.user} << 32 | uint64_t{row.item} << 1 | (row.is_recent ? 1 : 0));
+  if (!is_chart_user_[row.user]) return;
+  pairs.push_back({row.user, row.item, row.is_rating ? 0 : row.value, row.is_rating ? row.value : 0,
+                   row.is_recent});
 }
 
-void ChartCounter::AddPairs(std::vector<uint64_t> pairs) {
+void ChartCounter::AddPairs(std::vector<Pair> pairs) {
   MergeRepeatedPairs(pairs);
   const std::lock_guard lock(mutex_);
   pairs_.insert(pairs_.end(), pairs.begin(), pairs.end());
@@ -47,9 +58,10 @@ void ChartCounter::AddPairs(std::vector<uint64_t> pairs) {
 std::vector<std::vector<uint32_t>> ChartCounter::TakeCharts() {
   MergeRepeatedPairs(pairs_);
   std::vector<absl::flat_hash_map<uint32_t, uint64_t>> scores(groups_.user_counts.size());
-  for (const uint64_t key : std::exchange(pairs_, {}))
-    scores[groups_.groups[key >> 32]][static_cast<uint32_t>(key) >> 1] +=
-        GetChartScore(key % 2 != 0);
+  for (const Pair& pair : std::exchange(pairs_, {})) {
+    if (CombinePlaysAndRatings(pair.play_sum, pair.rating_sum) < 0) continue;
+    scores[groups_.groups[pair.user]][pair.item] += GetChartScore(pair.is_recent);
+  }
   std::vector<std::vector<uint32_t>> charts;
   for (const auto& group_scores : scores) {
     TopEntries<ScoredRow> best(kChartLength, {IdType::kString, &items_.GetIds()});

@@ -84,7 +84,7 @@ class Evaluation {
       : options_(options),
         executor_(executor),
         info_(model.GetInfo()),
-        metadata_(model.GetMetadata().get<ModelMetadata>()),
+        trained_rows_(ListTrainedRows(model.GetMetadata())),
         source_(OpenRows(options.input, info_.objective)),
         listing_(source_->ListSplits()),
         users_(model, Side::kUsers, executor),
@@ -100,14 +100,16 @@ class Evaluation {
     if (HasTrainingRows()) {
       SelectUsers(test_set);
       const std::vector<uint64_t> item_row_counts = ReadTrainingRows(test_set);
-      times_.RefuseTrainedRows(metadata_);
+      for (const TrainedRows& trained : trained_rows_) times_.RefuseTrainedRows(trained);
       AssignTestItems(test_set);
       result["overlapping_test_pair_count"] = test_set.CountTrainingPairs();
       AddRankingMetrics(item_row_counts, result);
     }
     // Otherwise no rows are declared or expected to be held out, as for a training error.
-    if (HasTrainingRows() || metadata_.options.refit)
-      RefuseTrainedPairs(metadata_, test_set, users_, items_);
+    for (const TrainedRows& trained : trained_rows_) {
+      if (HasTrainingRows() || trained.is_refit)
+        RefuseTrainedPairs(trained, test_set, users_, items_);
+    }
     AddRmse(test_set, result);
     result.update(report_);
     for (size_t group = 0; group < groups_.names.size(); ++group)
@@ -273,7 +275,7 @@ class Evaluation {
       std::vector<std::pair<uint32_t, uint32_t>> ranked_pairs;
       std::vector<uint64_t> thread_counts(items_.size());  // Hit items would contend otherwise.
       for (size_t split = next_split++; split < splits_.size(); split = next_split++) {
-        std::vector<uint64_t> chart_pairs;
+        std::vector<ChartCounter::Pair> chart_pairs;
         VisitKnownRows(splits_[split], RowKind::kTraining, [&](const TestRow& row) {
           if (IsRanked()) chart_counter_.AddRow(row, chart_pairs);
           if (!has_known_row) has_known_row = true;
@@ -374,7 +376,7 @@ class Evaluation {
   const EvaluationOptions& options_;
   Executor& executor_;
   const ModelInfo info_;
-  const ModelMetadata metadata_;
+  const std::vector<TrainedRows> trained_rows_;
   const std::shared_ptr<const QueryInput> source_;
   const InputListing listing_;
   const std::vector<InputSplit>& splits_ = listing_.splits;

@@ -3,10 +3,12 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "base/error.h"
 #include "gate/pair_sample.h"
+#include "io/model_layout.h"
 
 namespace dsgd {
 namespace {
@@ -15,12 +17,12 @@ std::string FormatTime(const char* format, RowTime time) {
   return absl::FormatTime(format, absl::FromUnixMicros(time), absl::UTCTimeZone());
 }
 
-bool HasTrainedOnTime(const ModelMetadata& model, RowTime time) {
-  const DatasetSummary& dataset = model.dataset;
+bool HasTrainedOnTime(const TrainedRows& trained, RowTime time) {
+  const DatasetSummary& dataset = trained.dataset;
   if (time > dataset.last_row_time.value_or(INT64_MIN)) return false;
   // One wrong clock raises last_row_time, and rows_per_day omits the validation inputs.
   return dataset.rows_per_day.contains(FormatTime("%Y-%m-%d", time)) ||
-         (model.options.refit && time >= dataset.first_validation_time.value_or(INT64_MAX));
+         (trained.is_refit && time >= dataset.first_validation_time.value_or(INT64_MAX));
 }
 
 PairSample SampleTestPairs(const TestSet& test_set, const FactorTable& users,
@@ -43,6 +45,14 @@ PairSample SampleTestPairs(const TestSet& test_set, const FactorTable& users,
 
 }  // namespace
 
+std::vector<TrainedRows> ListTrainedRows(const Json& metadata) {
+  const auto model = metadata.get<ModelMetadata>();
+  std::vector<TrainedRows> rows = {{"model", model.dataset, model.options.refit}};
+  if (metadata.contains(kRefreshEventsKey))
+    rows.push_back({"refresh", metadata.at(kRefreshEventsKey).get<DatasetSummary>()});
+  return rows;
+}
+
 void TestTimes::AddTestRows(std::span<const RowTime> times) {
   const std::lock_guard lock(mutex_);
   for (const RowTime time : times) {
@@ -58,37 +68,41 @@ void TestTimes::AddTrainingRows(std::span<const RowTime> times) {
   last_training_time_ = std::max(last_training_time_, last);
 }
 
-void TestTimes::RefuseTrainedRows(const ModelMetadata& model) const {
+void TestTimes::RefuseTrainedRows(const TrainedRows& trained) const {
   if (last_training_time_ == INT64_MIN) return;
   for (const auto& [day, time] : first_test_times_) {
     if (time <= last_training_time_) return;
-    if (!HasTrainedOnTime(model, time)) continue;
+    if (!HasTrainedOnTime(trained, time)) continue;
     constexpr const char* kFormat = "%Y-%m-%dT%H:%M:%E*SZ";
     throw Error(ErrorCode::kInvalidInput,
-                "the model has trained on the test rows from {} on, since its rows end at {}{}; "
+                "the {} has trained on the test rows from {} on, since its rows end at {}{}; "
                 "test it on later rows, or read the held-out metrics in its model.json",
-                FormatTime(kFormat, time), FormatTime(kFormat, *model.dataset.last_row_time),
-                model.options.refit ? " with --refit" : "");
+                trained.subject, FormatTime(kFormat, time),
+                FormatTime(kFormat, *trained.dataset.last_row_time),
+                trained.is_refit ? " with --refit" : "");
   }
 }
 
-void RefuseTrainedPairs(const ModelMetadata& model, const TestSet& test_set,
+void RefuseTrainedPairs(const TrainedRows& trained, const TestSet& test_set,
                         const FactorTable& users, const FactorTable& items) {
   // Users repeat some pairs in later rows, so a few matches prove nothing.
   constexpr size_t kMinTrainedCount = 8;
-  const PairSample trained = DecodePairSample(model.dataset.pair_sample);
-  // The sample includes the held-out pairs.
-  const bool has_held_out_pairs =
-      model.options.validation_fraction > 0 || model.dataset.has_validation_time;
-  if (trained.empty() || (has_held_out_pairs && !model.options.refit)) return;
-  const auto [sampled_count, untrained_count] =
-      ComparePairSamples(SampleTestPairs(test_set, users, items), trained, {});
-  const size_t trained_count = sampled_count - untrained_count;
-  if (trained_count < kMinTrainedCount || trained_count <= untrained_count) return;
+  const PairSample input_pairs = DecodePairSample(trained.dataset.pair_sample);
+  if (input_pairs.empty()) return;
+  // The sample includes the held-out pairs. Days identify those after a time. No test set can
+  // consist of those of a fraction, since a private hash selects them.
+  TimeWindow trained_window;
+  if (trained.dataset.has_validation_time && !trained.is_refit)
+    trained_window.until = trained.dataset.first_validation_time.value_or(INT64_MIN);
+  const PairSample test_pairs = SampleTestPairs(test_set, users, items);
+  const size_t sampled_count = ComparePairSamples(test_pairs, input_pairs, {}).expected_count;
+  const PairOverlap overlap = ComparePairSamples(input_pairs, test_pairs, trained_window);
+  const size_t trained_count = overlap.expected_count - overlap.lost_count;
+  if (trained_count < kMinTrainedCount || 2 * trained_count <= sampled_count) return;
   throw Error(ErrorCode::kInvalidInput,
-              "the model has trained on {} of {} sampled test pairs; test it on other rows, and "
+              "the {} has trained on {} of {} sampled test pairs; test it on other rows, and "
               "pass all rows that it trained on as --train",
-              trained_count, sampled_count);
+              trained.subject, trained_count, sampled_count);
 }
 
 }  // namespace dsgd

@@ -18,6 +18,8 @@ inline constexpr const char* kMetadataFileName = "model.json";
 
 // The key in model.json that marks the output of `dsgd refresh`, which is not a whole model.
 inline constexpr const char* kRefreshKey = "refresh";
+// The metadata of a model with a refresh applied has the dataset of that refresh here.
+inline constexpr const char* kRefreshEventsKey = "refresh_events";
 
 // Beside the directories of a versioned publication; it names the newest one.
 inline constexpr const char* kLatestFileName = "latest.json";

@@ -30,6 +30,7 @@ class RefreshedModel final : public FactorSource {
     dataset.item_id_type = added.item_id_type;
     Json metadata = model_->GetMetadata();
     metadata["dataset"] = dataset;
+    metadata[kRefreshEventsKey] = added;
     metadata["digest"] =
         Digest::Compute(model_->GetInfo().digest + refresh_->GetInfo().digest).ToHex();
     SetMetadata(metadata);

@@ -49,11 +49,30 @@ def test_trained_days_are_refused(log, tmp_path, kind):
         assert f"has trained on the test rows from {LAST_DAY}" in error
 
 
-@pytest.mark.parametrize("options", [[], ["--validation-fraction=0.2", "--refit"]])
+@pytest.mark.parametrize(
+    "options", [[], ["--validation-fraction=0.2"], ["--validation-fraction=0.2", "--refit"]]
+)
 def test_trained_pairs_are_refused_without_times(log, tmp_path, options):
     evaluate = train(tmp_path, tmp_path / "log", *options)
     inputs = ["--train", tmp_path / "earlier", "--test", tmp_path / "later"]
     assert "sampled test pairs" in run_dsgd(*evaluate, *inputs, expected_exit_code=1).stderr
+
+
+def test_pairs_before_a_held_out_day_are_refused_without_times(log, tmp_path):
+    evaluate = train(tmp_path, tmp_path / "log", *SPLIT)
+    inputs = ["--train", tmp_path / "later", "--test", tmp_path / "earlier"]
+    assert "sampled test pairs" in run_dsgd(*evaluate, *inputs, expected_exit_code=1).stderr
+
+
+@pytest.mark.parametrize("options", [[], SPLIT[:1]], ids=["by pairs", "by times"])
+def test_the_events_of_a_refresh_are_refused(log, tmp_path, options):
+    evaluate = train(tmp_path, tmp_path / "earlier", *options)
+    refresh = tmp_path / "refresh"
+    run_dsgd("refresh", tmp_path / "model", tmp_path / "later", *options, "--output", refresh)
+    evaluate += ["--train", tmp_path / "earlier", "--test", tmp_path / "later", *options]
+    run_dsgd(*evaluate)
+    error = run_dsgd(*evaluate, "--refresh", refresh, expected_exit_code=1).stderr
+    assert "the refresh has trained on" in error
 
 
 def test_held_out_pairs_are_accepted_without_times(log, tmp_path):

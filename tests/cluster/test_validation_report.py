@@ -165,3 +165,22 @@ def test_a_metric_that_peaks_early_gets_a_warning(tmp_path):
     assert "peaked in epoch 2 of 8" in warning
     assert not list_peak_warnings("changed", "--early-stopping=2")
     assert not list_peak_warnings("same")
+
+
+def test_a_dislike_removes_a_played_pair_from_the_chart_of_evaluate(tmp_path):
+    plays, dislikes = ["user_id,item_id,day"], ["user_id,item_id,rating,day"]
+    for user in range(200):
+        plays += [f"{user},{(user + step) % 30},2027-01-0{1 + step // 5}" for step in range(6)]
+        for item in range(100, 115) if user % 2 else ():
+            plays.append(f"{user},{item},2027-01-01")
+            dislikes.append(f"{user},{item},-1,2027-01-01")
+    for name, lines in (("plays.csv", plays), ("dislikes.csv", dislikes)):
+        (tmp_path / name).write_text("\n".join(lines))
+    options = [tmp_path / "plays.csv", "--with-ratings", tmp_path / "dislikes.csv"]
+    options += ["--time-column=day", "--validation-after=2027-01-02"]
+    model = tmp_path / "model"
+    status = run_dsgd_json("train", *options, "--objective=plays", "--rank=4", "--output", model)
+    metrics = run_dsgd_json("evaluate", model, "--test", *options)
+    assert metrics["recent_popularity"]["ndcg_at_10"] == pytest.approx(
+        status["recent_popularity"]["ndcg_at_10"]
+    )
