@@ -21,6 +21,10 @@ void KeepSmallestText(const std::string& text, std::string& smallest) {
 
 void MergeIdEvidence(const IdEvidence& evidence, IdEvidence& sum) {
   KeepSmallestText(evidence.last_row(), *sum.mutable_last_row());
+  KeepSmallestText(evidence.binary_location(), *sum.mutable_binary_location());
+  KeepSmallestText(evidence.non_hexadecimal_location(), *sum.mutable_non_hexadecimal_location());
+  KeepSmallestText(evidence.signed_hash_location(), *sum.mutable_signed_hash_location());
+  KeepSmallestText(evidence.unsigned_hash_location(), *sum.mutable_unsigned_hash_location());
   sum.set_has_other_text_id(sum.has_other_text_id() || evidence.has_other_text_id());
   sum.set_has_integer_id(sum.has_integer_id() || evidence.has_integer_id());
 }
@@ -40,6 +44,21 @@ void MergeTimeEvidence(const TimeEvidence& evidence, TimeEvidence& sum) {
 void AddTimeEvidence(const TimeEvidence& times, ContentEvidence& evidence) {
   const std::string key = times.option_name() + times.location();
   (*evidence.mutable_times_by_input())[HashBytes(key.data(), key.size(), 0)] = times;
+}
+
+void AddIdSpellings(const IdColumn& ids, const std::string& location, IdEvidence& evidence) {
+  // Every second hash is in the upper half of its range.
+  constexpr size_t kPrefixSize = 256;
+  constexpr int64_t kMaxSignedHash = -(int64_t{1} << 32);
+  for (size_t index = 0; index < std::min(ids.size(), kPrefixSize); ++index) {
+    const IdView id = ids[index];
+    const auto number = static_cast<int64_t>(id.bits);
+    if (id.text.find_first_not_of("0123456789abcdef") != std::string_view::npos)
+      evidence.set_non_hexadecimal_location(location);
+    if (id.kind == IdKind::kNegative && number < kMaxSignedHash)
+      evidence.set_signed_hash_location(location);
+    if (id.kind == IdKind::kUnsigned && number < 0) evidence.set_unsigned_hash_location(location);
+  }
 }
 
 void MergeContentEvidence(const ContentEvidence& evidence, ContentEvidence& sum) {
@@ -75,6 +94,26 @@ void RequireIntegerTableIds(const ContentEvidence& sum) {
   throw Error(ErrorCode::kInvalidInput,
               "{}: the id is not an integer, as all ids of that column are in the model",
               sum.table_text_row());
+}
+
+void CheckIdSpellings(const ContentEvidence& sum) {
+  for (const IdEvidence* ids : {&sum.users(), &sum.items()}) {
+    const char* role = ids == &sum.users() ? "user" : "item";
+    if (!ids->binary_location().empty() && !ids->non_hexadecimal_location().empty()) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the {} ids of {} are binary and are read as hexadecimal digits, but those of {} "
+                  "are text or UUIDs; write the column with one type in all files",
+                  role, ids->binary_location(), ids->non_hexadecimal_location());
+    }
+    if (!ids->signed_hash_location().empty() && !ids->unsigned_hash_location().empty() &&
+        !ids->has_other_text_id()) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the {} ids of {} are signed and those of {} unsigned 64-bit integers, so one "
+                  "hash would be two ids; write them with one type in all files, or set "
+                  "--literal-ids if they are different ids",
+                  role, ids->signed_hash_location(), ids->unsigned_hash_location());
+    }
+  }
 }
 
 void CheckUniqueUsers(const ContentEvidence& sum, uint64_t row_count) {

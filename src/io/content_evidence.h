@@ -4,7 +4,9 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
+#include "base/id.h"
 #include "io/content_evidence.pb.h"
 
 namespace dsgd {
@@ -14,6 +16,10 @@ using proto::input::ContentEvidence;
 // `evidence` has no times of the same input yet.
 void AddTimeEvidence(const proto::input::TimeEvidence& times, ContentEvidence& evidence);
 
+// Records how the file at `location` spells `ids`, of which a prefix is enough.
+void AddIdSpellings(const IdColumn& ids, const std::string& location,
+                    proto::input::IdEvidence& evidence);
+
 // The order of calls does not affect `sum`.
 void MergeContentEvidence(const ContentEvidence& evidence, ContentEvidence& sum);
 
@@ -22,6 +28,9 @@ void CheckTimeFormats(const ContentEvidence& sum);
 
 // Requires that no column of integer ids has text only in the last rows of files.
 void CheckTrailers(const ContentEvidence& sum);
+
+// Requires that no two files spell the ids of a column in ways that would split each id in two.
+void CheckIdSpellings(const ContentEvidence& sum);
 
 // For a training input in whose `row_count` rows no user repeats. Requires that they are few, or
 // that a name or an option has selected the user column.

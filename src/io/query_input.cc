@@ -24,7 +24,10 @@ SplitSummary QueryInput::ReadSplit(const InputSplit& split,
   const std::lock_guard lock(mutex_);
   if (!counted_descriptors_.insert(split.descriptor).second) return summary;
   MergeContentEvidence(ParseProto<ContentEvidence>(summary.content_evidence), evidence_);
-  if (counted_descriptors_.size() == listed_descriptors_.size()) CheckTimeFormats(evidence_);
+  if (counted_descriptors_.size() == listed_descriptors_.size()) {
+    CheckTimeFormats(evidence_);
+    CheckIdSpellings(evidence_);
+  }
   skipped_row_count_ += summary.skipped_row_count;
   if (summary.skipped_row_count == 0 || skipped_row_count_ <= max_skipped_rows_) return summary;
   throw Error(ErrorCode::kInvalidInput, "{} (more than max_skipped_rows={} rows are malformed)",

@@ -42,6 +42,15 @@ def test_a_link_that_appears_after_the_check_does_not_redirect_an_input(
     assert {user_id[:2] for user_id in user_ids} == {"in"}
 
 
+def test_a_link_that_appears_after_the_check_does_not_redirect_a_listing(
+    start_swapping_cluster, tmp_path
+):
+    (tmp_path / "outside/secret.md").write_text("text")
+    cluster = start_swapping_cluster("")
+    status = cluster.run_json("submit", tmp_path / "root/data", "--model", "m", "--wait")
+    assert "secret" not in str(status["warnings"])
+
+
 def test_a_link_that_appears_after_the_check_does_not_redirect_an_import(
     start_swapping_cluster, tmp_path
 ):

@@ -4,6 +4,7 @@ import datetime
 import decimal
 import functools
 import gzip
+import hashlib
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -154,7 +155,10 @@ HEADER_CASES = {
         PLAYS,
     ),
     "title with a date": Case(
-        "Exported Jan 9, 2027\n" + format_csv("{item},{user}", "item_id,user_id"), PAIRS
+        "Exported Jan 9, 2027\n" + format_csv("{item},{user}", "item_id,user_id"),
+        PAIRS,
+        cause="data or a title",
+        remedy="--header",
     ),
     "padded title with a number": Case(
         "Rows,160,\n" + format_csv(SWAPPED, "item,user,plays"), PLAYS
@@ -589,7 +593,67 @@ TIME_CASES = {
     "empty time": Case(LOG + "1,2,3,\n", options=WINDOW, cause="row 162: the time is empty"),
 }
 
+
+def create_id_table(convert_id, id_type, rows=ROWS):
+    users = pa.array([convert_id(row["user"]) for row in rows], id_type)
+    return pa.table({"user": users, "item": [row["item"] for row in rows]})
+
+
+def compute_hash(number):
+    return hashlib.md5(bytes([number])).digest()
+
+
+def create_hash_table(id_type):
+    is_signed = id_type == pa.int64()
+    return create_id_table(
+        lambda user: int.from_bytes(compute_hash(user)[:8], signed=is_signed), id_type
+    )
+
+
+BINARY_IDS = create_id_table(compute_hash, pa.binary(16))
+LATE_COUNTS = [None] * 100 + [row["plays"] for row in SECOND]
+EMPTY_COLUMN = format_csv(PAIR + ",", "user_id,item_id,listens", FIRST)
+
+# The verdict must not depend on which file or rows are sampled.
+SAMPLE_CASES = {
+    **{
+        f"binary ids beside {name}": Case({"a": BINARY_IDS, "b": table}, cause="with one type")
+        for name, table in [
+            ("UUIDs", create_id_table(compute_hash, pa.uuid(), ROWS[:9])),
+            ("text", create_id_table(lambda user: b"id-%d" % user, pa.binary(), ROWS[:9])),
+        ]
+    },
+    "binary ids beside their digits": Case(
+        {"a": BINARY_IDS, "b": create_id_table(lambda user: compute_hash(user).hex(), pa.string())},
+        {"a": BINARY_IDS, "b": BINARY_IDS},
+    ),
+    "signed and unsigned hashes": Case(
+        {"a": create_hash_table(pa.int64()), "b": create_hash_table(pa.uint64())},
+        cause="one hash would be two ids",
+    ),
+    "counts that start late": Case(
+        EMPTY_COLUMN + format_csv(TRIPLE, rows=SECOND), PAIRS, cause="listens", remedy=NO_VALUE
+    ),
+    "counts that start late in Parquet": Case(
+        create_table(user="user", item="item").append_column("listens", [LATE_COUNTS]),
+        PAIRS,
+        cause="listens",
+        remedy=NO_VALUE,
+    ),
+    "text that starts late": Case(EMPTY_COLUMN + format_csv(PAIR + ",web", rows=SECOND), PAIRS),
+    "text ids above a header": Case(
+        "guest-1,1000,2\n" + PLAYS, PLAYS, cause="data or a title", remedy="--header"
+    ),
+    "no-break space after an id": Case(
+        TEXT_PAIRS + "u100\u00a0,i1000\n",
+        TEXT_PAIRS + '"u100\u00a0",i1000\n',
+        cause="no-break space",
+        remedy="--literal-ids",
+    ),
+}
+
 CASES = SEPARATOR_CASES | HEADER_CASES | PART_CASES | ROLE_CASES | ID_CASES | TIME_CASES
+CASES |= SAMPLE_CASES
 
 
 def write_input(path, content):

@@ -27,10 +27,10 @@ def format_csv(table):
     return "".join(",".join(map(str, row)) + "\n" for row in rows).encode()
 
 
-def add_field_ids(table, footer=None):
+def add_field_ids(table, footer=None, first_id=1):
     fields = [
         field.with_metadata({"PARQUET:field_id": str(field_id)})
-        for field_id, field in enumerate(table.schema, start=1)
+        for field_id, field in enumerate(table.schema, start=first_id)
     ]
     return table.cast(pa.schema(fields, footer))
 
@@ -175,6 +175,7 @@ REFUSED_INPUTS = {
         f"Hive's {name}": ({f"day=1/{name}/000000_0": TABLE}, "transactional Hive table", [])
         for name in ("base_0000002_v0000031", "delta_0000001_0000001_0000", "delta_0000001_0000004")
     },
+    "field ids from 0": ({"a.parquet": add_field_ids(TABLE, first_id=0)}, "its field ids", []),
     "field ids": ({"a.parquet": add_field_ids(TABLE)}, "a data file of an Iceberg table", []),
     "Iceberg's footer": (
         {"a.parquet": TABLE.replace_schema_metadata({"iceberg.schema": "{}"})},
@@ -323,6 +324,25 @@ def test_a_file_list_settles_which_files_are_live(tmp_path, name):
     path = tmp_path / "live.files.json"
     path.write_text(json.dumps({"files": [{"path": name}]}))
     assert train_model(path, tmp_path)["rating_count"] == len(USERS)
+
+
+def test_a_link_that_names_another_day_is_refused(tmp_path):
+    write_files(tmp_path, {"day=2026-12-01/a.csv": CSV})
+    for name in ("day=2026-12-02", "latest"):
+        (tmp_path / name).symlink_to("day=2026-12-01")
+    error = get_error(tmp_path / "day=2026-12-02", tmp_path, "--time-column=day")
+    assert "its time is ambiguous" in error
+    status = train_model(tmp_path / "latest", tmp_path, "--time-column=day")
+    assert list(status["dataset"]["rows_per_day"]) == ["2026-12-01"]
+
+
+def test_a_value_column_that_only_the_table_has_is_null(tmp_path):
+    write_files(tmp_path, {"a": TABLE.select([0, 1])})
+    path = tmp_path / "live.files.json"
+    columns = [*TABLE.column_names[:2], "plays"]
+    path.write_text(json.dumps({"files": [{"path": "a"}], "columns": columns}))
+    assert "the value is null" in get_error(path, tmp_path)
+    assert train_model(path, tmp_path, "--value-column=none")["rating_count"] == len(USERS)
 
 
 def test_a_job_reports_its_side_files(shared_cluster, tmp_path):

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -214,6 +215,19 @@ def test_a_night_replaces_a_malformed_snapshot_whose_digests_match(cluster, run_
     assert run_night(*job, *select_window(1)) == 0
     assert "a replica on worker-0 is damaged" in cluster.read_log("meta-0")
     assert run_night(*job, *select_window(2)) == 4
+
+
+def test_the_cache_quotes_no_skipped_row(cluster, run_night, tmp_path):
+    log = write_log(tmp_path / "plays", "csv")
+    with (log / f"day={format_day(0)}/part.csv").open("a") as file:
+        file.write("deleted-user,1\n")
+    job = [log, "--objective=plays", "--max-skipped-rows=1", *select_window(0)]
+    run_night(*job)
+    wait_for_one_snapshot_per_worker(cluster)
+    for name in cluster.list_workers():
+        paths = filter(Path.is_file, (cluster.get_data_directory(name) / "segments").rglob("*"))
+        assert not [path for path in paths if b"deleted-user" in path.read_bytes()]
+    assert run_night(*job, "--min-item-pairs=2") == 5
 
 
 def test_a_failed_night_keeps_the_cache_and_model_delete_removes_it(cluster, run_night, tmp_path):

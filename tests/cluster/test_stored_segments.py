@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import os
 import shutil
+import subprocess
 import tempfile
 import time
 from pathlib import Path
@@ -11,6 +12,7 @@ from pathlib import Path
 import pytest
 from support.local_cluster import build_preload_library, run_dsgd_json, wait_until
 from support.ratings import create_ratings
+from support.stalled_write import stall_write
 
 LONG_JOB = ["--rank=8", "--grid-size=10", "--epochs=600", "--validation-fraction=0.1"]
 
@@ -266,13 +268,30 @@ def test_a_later_job_skips_the_ingest_on_hosts_with_several_workers(start_cluste
     assert not submit(cluster, path, *LONG_JOB, "--force-ingest")["skipped_ingest"]
 
 
-@pytest.mark.parametrize("is_in_memory", [False, True])
-def test_an_edit_through_a_shared_mapping_is_ingested(start_cluster, tmp_path, is_in_memory):
-    if is_in_memory and not os.access("/dev/shm", os.W_OK):
+@contextlib.contextmanager
+def create_directory(kind, tmp_path):
+    if kind != "disk" and not os.access("/dev/shm", os.W_OK):
         pytest.skip("/dev/shm is not writable")
+    with tempfile.TemporaryDirectory(dir=tmp_path if kind == "disk" else "/dev/shm") as directory:
+        if kind != "overlay":
+            yield directory
+            return
+        layers = {name: tempfile.mkdtemp(dir=directory) for name in ("lower", "upper", "work")}
+        options = ",".join(f"{name}dir={path}" for name, path in layers.items())
+        target = tempfile.mkdtemp(dir=tmp_path)
+        if subprocess.run(["mount", "-t", "overlay", "-o", options, "overlay", target]).returncode:
+            pytest.skip("mounting an overlay needs root")
+        try:
+            yield target
+        finally:
+            subprocess.run(["umount", "--lazy", target], check=True)
+
+
+@pytest.mark.parametrize("kind", ["disk", "tmpfs", "overlay"])
+def test_an_edit_through_a_shared_mapping_is_ingested(start_cluster, tmp_path, kind):
     cluster = start_cluster(3, "--meta-nodes", 1)
     options = ["--rank=8", "--epochs=2"]
-    with tempfile.TemporaryDirectory(dir="/dev/shm" if is_in_memory else tmp_path) as directory:
+    with create_directory(kind, tmp_path) as directory:
         path = write_input(Path(directory))
         with path.open("a") as file:
             file.write("1,1,3\n")
@@ -286,3 +305,21 @@ def test_an_edit_through_a_shared_mapping_is_ingested(start_cluster, tmp_path, i
         assert (
             submit(cluster, path, *options)["digest"] == train_locally(path, *options) != old_digest
         )
+
+
+def test_a_listing_waits_for_a_write_in_place(start_cluster, tmp_path):
+    """The write has set the file's times, and stalls between two pages until it is resumed."""
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    options = ["--rank=8", "--epochs=2"]
+    path = tmp_path / "input.csv"
+    old_text, new_text = (
+        "".join(f"{100 + row % 97},{100 + row % 89},{(row + shift) % 5}\n" for row in range(9000))
+        for shift in (0, 1)
+    )
+    path.write_text(old_text)
+    with stall_write(path, new_text.encode(), offset=65536):
+        wait_for_distinct_change_time(path)
+        job_id = cluster.run_json("submit", path, "--model=m", *options)["job_id"]
+        time.sleep(3)  # A listing that does not wait reads the mixed rows meanwhile.
+    cluster.run("job", "wait", job_id)
+    assert submit(cluster, path, *options)["digest"] == train_locally(path, *options)

@@ -1,5 +1,6 @@
 // For LD_PRELOAD: exchanges $SWAP_DIRECTORY with the symbolic link $SWAP_DIRECTORY.link for the
 // duration of each open of a path that ends with $SWAP_SUFFIX, so after every check of that path.
+// With an empty suffix, it does so while that directory is opened for a listing.
 #include <dlfcn.h>
 #include <linux/fcntl.h>
 #include <sys/types.h>
@@ -7,25 +8,45 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
+#include <filesystem>
 #include <mutex>
 #include <string>
 
-extern "C" int open(const char* path, int flags, mode_t mode) {
-  const auto open_file = reinterpret_cast<decltype(&open)>(dlsym(RTLD_NEXT, "open"));
-  const char* directory = std::getenv("SWAP_DIRECTORY");
+namespace {
+
+bool IsSwappedOpen(const char* path, int flags, const char* directory) {
   const char* suffix = std::getenv("SWAP_SUFFIX");
-  if (directory == nullptr || suffix == nullptr || !std::string_view(path).ends_with(suffix)) {
-    return open_file(path, flags, mode);
-  }
+  if (directory == nullptr || suffix == nullptr) return false;
+  if (*suffix != 0) return std::string_view(path).ends_with(suffix);
+  std::error_code error;
+  return (flags & (O_DIRECTORY | O_PATH)) == O_DIRECTORY &&
+         std::filesystem::equivalent(path, directory, error);
+}
+
+int OpenWithSwap(const char* path, int flags, const auto& open_file) {
+  const char* directory = std::getenv("SWAP_DIRECTORY");
+  if (!IsSwappedOpen(path, flags, directory)) return open_file();
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
   const std::string link = std::string(directory) + ".link";
   renameat2(AT_FDCWD, directory, AT_FDCWD, link.c_str(), RENAME_EXCHANGE);
-  const int descriptor = open_file(path, flags, mode);
+  const int descriptor = open_file();
   const int error_number = errno;
   renameat2(AT_FDCWD, directory, AT_FDCWD, link.c_str(), RENAME_EXCHANGE);
   errno = error_number;
   return descriptor;
 }
 
+}  // namespace
+
+extern "C" int open(const char* path, int flags, mode_t mode) {
+  const auto open_file = reinterpret_cast<decltype(&open)>(dlsym(RTLD_NEXT, "open"));
+  return OpenWithSwap(path, flags, [&] { return open_file(path, flags, mode); });
+}
+
 extern "C" int open64(const char* path, int flags, mode_t mode) { return open(path, flags, mode); }
+
+extern "C" int openat(int parent, const char* path, int flags, mode_t mode) {
+  const auto open_file = reinterpret_cast<decltype(&openat)>(dlsym(RTLD_NEXT, "openat"));
+  return OpenWithSwap(path, flags, [&] { return open_file(parent, path, flags, mode); });
+}

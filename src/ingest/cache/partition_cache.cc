@@ -132,6 +132,9 @@ Totals ComputePartitionTotals(RowFacts facts, const CachePlan& plan, uint32_t in
   const CachePlan::Partition& planned = plan.partitions(static_cast<int>(index));
   Totals totals =
       ComputeReadTotals(facts, {planned.is_validation(), planned.is_rating()}, rules, is_refit);
+  // The reason quotes a row, which may be that of an excluded user.
+  if (!facts.skip_reason().empty())
+    facts.set_skip_reason("a row of a cached partition, which --force-ingest would name");
   (*totals.mutable_partitions())[index] = std::move(facts);
   return totals;
 }

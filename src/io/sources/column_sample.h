@@ -5,11 +5,14 @@
 #include <cstddef>
 #include <span>
 #include <string>
+#include <string_view>
 
 namespace dsgd {
 
 // A layout is checked against this many rows at the start of a file.
 inline constexpr size_t kSampleRowCount = 40;
+
+bool IsMissingValue(std::string_view field);
 
 // Returns whether at least half of the fields that are not missing are numbers, with or without
 // thousands separators.

@@ -88,8 +88,6 @@ CsvSample ChooseSeparator(std::string_view head, const LayoutRequest& request) {
   return best;
 }
 
-bool IsMissingValue(const std::string& field) { return field.empty() || IsNullMarker(field); }
-
 // Returns whether `fields` are 0,1,2 or V1,V2 or _c0,_c1, as tools name columns by default.
 bool AreNumberedNames(std::span<const std::string> fields) {
   if (fields.front().empty()) fields = fields.subspan(1);  // pandas leaves its index unnamed.
@@ -149,6 +147,21 @@ bool MayBeData(const CsvSample& sample, size_t row, size_t first_data_row) {
          });
 }
 
+// Returns whether `row` would be valid below `header`. Any text is an id, whatever the other ids
+// are.
+bool FitsHeader(const CsvSample& sample, size_t row, size_t header, const InputOptions& options) {
+  const std::vector<std::string>& names = sample.rows[header].fields;
+  const std::vector<std::string>& fields = sample.rows[row].fields;
+  const auto is_valid = [&](size_t column) {
+    const auto has_role = [&](ColumnRole role) { return IsRoleName(names[column], role, options); };
+    if (has_role(kUserRole) || has_role(kItemRole)) return !fields[column].empty();
+    if (has_role(kTimeRole)) return HasDigit(fields[column]);
+    return !has_role(kValueRole) || IsNumber(fields[column]);
+  };
+  return fields.size() == names.size() && FillsColumns(sample, fields) &&
+         std::ranges::all_of(std::views::iota(size_t{0}, fields.size()), is_valid);
+}
+
 // Returns whether all fields of `row` could be names, except for pandas' unnamed index.
 bool HasOnlyNames(const CsvSample& sample, size_t row) {
   const std::vector<std::string>& fields = sample.rows[row].fields;
@@ -197,7 +210,10 @@ CsvLayoutDetector::CsvLayoutDetector(std::string_view head, const LayoutRequest&
     first_data_row_ = *header + 1;
     has_known_names_ = true;
     for (size_t row = 0; row < *header && !has_header; ++row) {
-      if (!MayBeData(sample_, row, first_data_row_)) continue;
+      if (!MayBeData(sample_, row, first_data_row_) &&
+          !FitsHeader(sample_, row, *header, request.options)) {
+        continue;
+      }
       throw Error(
           kInvalid,
           "{0}, row {1}: it is ambiguous whether the row is data or a title above the header "
@@ -364,6 +380,12 @@ CsvLayout CsvLayoutDetector::ApplyLayout(const InputLayout& input_layout) const 
   CsvLayout layout{SelectCsvColumns(), header.end_offset, header.number};
   CheckSameColumns(input_layout, layout.input);
   std::ranges::transform(header.fields, std::back_inserter(layout.header_names), NormalizeName);
+  for (size_t column = 0; column < header.fields.size(); ++column) {
+    if (std::ranges::count(layout.input.column_indexes(), static_cast<int>(column)) == 0 &&
+        std::ranges::all_of(sample_.ListFields(column, first_data_row_), IsMissingValue)) {
+      layout.unsampled_columns.push_back(column);
+    }
+  }
   // With a value or a time, a row of names is malformed as data.
   if (layout.input.column_indexes(kValueRole) == kNoColumn &&
       layout.input.column_indexes(kTimeRole) == kNoColumn) {
@@ -374,6 +396,13 @@ CsvLayout CsvLayoutDetector::ApplyLayout(const InputLayout& input_layout) const 
   layout.input.set_has_numeric_users(input_layout.has_numeric_users());
   layout.input.set_has_numeric_items(input_layout.has_numeric_items());
   return layout;
+}
+
+void CsvLayoutDetector::CheckLaterSamples(const ColumnSamples& samples) const {
+  std::vector<ColumnDescription> columns = DescribeColumns();
+  for (const auto& [column, fields] : samples)
+    columns[column].read_sample = [&fields] { return fields; };
+  SelectColumns(columns, request_);
 }
 
 bool IsBlankText(std::string_view head) {

@@ -3,6 +3,7 @@
 
 #include "io/csv_id.h"
 #include "io/csv_tokenizer.h"
+#include "io/sources/column_sample.h"
 #include "io/sources/csv_layout.h"
 #include "io/sources/file_readers.h"
 #include "io/sources/file_system.h"
@@ -17,6 +18,7 @@ constexpr size_t kMaxRowBytes = size_t{4} << 20;
 // An exact row number needs a scan from the start of the file. For a skipped row, which every split
 // may have, the scan is limited so that the total work stays linear.
 constexpr uint64_t kMaxScanBytesForSkippedRow = uint64_t{128} << 20;
+constexpr std::string_view kNoBreakSpace = "\u00A0";
 constexpr std::string_view kNoQuotingAdvice = "set --quoting none if quotes are ordinary text";
 
 // A final CR waits for its LF, which would otherwise count as an empty row.
@@ -79,6 +81,8 @@ class CsvRangeReader {
     summary.has_float_items = items_.HasRemovedFraction();
     return summary;
   }
+
+  const ColumnSamples& GetLaterSamples() const { return later_samples_; }
 
  private:
   // Calls visit(const CsvRow&) for each row from `begin` to `end`. Returns false if it stopped at a
@@ -259,6 +263,13 @@ class CsvRangeReader {
   bool AcceptTextId(const CsvRow& row, ColumnRole role) {
     const CsvField& field = row.fields[columns_[role]];
     const bool is_literal = field.is_quoted || request_.options.has_literal_ids;
+    if (!is_literal &&
+        (field.text.starts_with(kNoBreakSpace) || field.text.ends_with(kNoBreakSpace))) {
+      Fail(
+          fmt::format("the id {} starts or ends with a no-break space; remove it, or set "
+                      "--literal-ids if it is part of the id",
+                      QuoteText(field.text)));
+    }
     const bool is_null = !is_literal && !request_.options.table && IsNullMarker(field.text);
     if (!is_null && !(role == kUserRole ? users_ : items_).DetectRoundedFloat(field)) {
       ++text_ids_[role].count;
@@ -291,6 +302,15 @@ class CsvRangeReader {
     return evidence;
   }
 
+  void SampleUnusedColumns(const CsvRow& row) {
+    std::erase_if(layout_.unsampled_columns, [&](size_t column) {
+      if (IsMissingValue(row.fields[column].text)) return false;
+      std::vector<std::string>& fields = later_samples_[column];
+      fields.emplace_back(row.fields[column].text);
+      return fields.size() == kSampleRowCount;
+    });
+  }
+
   void ReadRow(const CsvRow& row) {
     if (row.has_line_break) CheckMultilineRow(row);
     if (row.status != CsvRowStatus::kValid) {
@@ -315,6 +335,7 @@ class CsvRangeReader {
     last_row_ = row_index_;
     if (!is_selected) return;
     ++selected_row_count_;
+    if (!layout_.unsampled_columns.empty()) SampleUnusedColumns(row);
     if ((user.kind == IdKind::kText && !AcceptTextId(row, kUserRole)) ||
         (item.kind == IdKind::kText && !AcceptTextId(row, kItemRole))) {
       return;
@@ -342,6 +363,7 @@ class CsvRangeReader {
   CsvIdParser users_;
   CsvIdParser items_;
   std::array<TextIds, 2> text_ids_;  // By role.
+  ColumnSamples later_samples_;
   uint64_t selected_row_count_ = 0;
   uint64_t last_row_ = 0;  // The last one with ids.
   // Spreadsheets separate by semicolons in the locales that write 1200 as 1.200.
@@ -408,8 +430,9 @@ SplitSummary ReadCsvRange(const InputFile& file, const ReadRequest& request,
   }
   const CsvLayoutDetector detector(head, request);
   if (!detector.HasHeader()) CheckPreviousHeader(request, roots);
-  SplitSummary summary =
-      CsvRangeReader(file, detector.ApplyLayout(request.split.layout()), request).Read();
+  CsvRangeReader reader(file, detector.ApplyLayout(request.split.layout()), request);
+  SplitSummary summary = reader.Read();
+  if (!reader.GetLaterSamples().empty()) detector.CheckLaterSamples(reader.GetLaterSamples());
   summary.depends_on_other_files = !detector.HasHeader() && request.split.layout().has_names();
   return summary;
 }

@@ -9,7 +9,9 @@
 #include <mutex>
 #include <ranges>
 #include <set>
+#include <system_error>
 
+#include "io/pinned_path.h"
 #include "io/sources/file_system.h"
 #include "io/sources/s3_http_client.h"
 #include "io/sources/side_files.h"
@@ -53,28 +55,35 @@ DirectoryEntries ListS3Entries(const std::string& directory, const AllowedRoots&
 }
 
 // Arrow's listing would omit dangling symbolic links and follow others out of `roots`.
-DirectoryEntries ListLocalEntries(const std::string& directory, const AllowedRoots& roots) {
-  const auto file_system = OpenFileSystem(directory, roots).file_system;
-  DirectoryEntries result;
+void AppendLocalEntries(const std::string& directory, const AllowedRoots& roots,
+                        DirectoryEntries& result) {
+  std::vector<std::string> subdirectories;
   try {
-    std::filesystem::recursive_directory_iterator iterator(
-        directory, std::filesystem::directory_options::follow_directory_symlink);
-    for (const auto& entry : iterator) {
-      const std::string path = entry.path();
-      if (IsHidden(path.substr(directory.size()))) {
-        iterator.disable_recursion_pending();
-        result.entries.emplace_back(path);
-        continue;
-      }
-      if (entry.is_symlink()) {
-        ResolveLocation(path, roots);
-        result.has_symbolic_links = true;
-      }
-      result.entries.push_back(GetValueOrThrow(file_system->GetFileInfo(path), path));
+    const FileSystemPath resolved = OpenFileSystem(directory, roots);
+    const PinnedPath pinned(resolved.path + "/.");
+    if (pinned.GetErrorNumber() != 0)
+      throw std::system_error(pinned.GetErrorNumber(), std::generic_category());
+    for (const auto& entry : std::filesystem::directory_iterator(pinned.GetPath())) {
+      const std::string name = entry.path().filename();
+      const std::string path = std::filesystem::path(directory) / name;
+      FileInfo& info = result.entries.emplace_back(path);
+      if (IsHidden(name)) continue;
+      result.has_symbolic_links |= entry.is_symlink();
+      info = GetValueOrThrow(entry.is_symlink() ? OpenFileSystem(path, roots).GetInfo()
+                                                : resolved.file_system->GetFileInfo(entry.path()),
+                             path);
+      info.set_path(path);
+      if (info.IsDirectory()) subdirectories.push_back(path);
     }
-  } catch (const std::filesystem::filesystem_error& error) {
-    throw Error(ErrorCode::kIo, "{}: {}", directory, error.what());
+  } catch (const std::system_error& error) {
+    throw Error(ErrorCode::kIo, "{}: {}", directory, error.code().message());
   }
+  for (const std::string& path : subdirectories) AppendLocalEntries(path, roots, result);
+}
+
+DirectoryEntries ListLocalEntries(const std::string& directory, const AllowedRoots& roots) {
+  DirectoryEntries result;
+  AppendLocalEntries(directory, roots, result);
   return result;
 }
 

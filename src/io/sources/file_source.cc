@@ -22,7 +22,7 @@ using arrow::fs::FileInfo;
 using proto::input::SplitDescriptor;
 
 constexpr double kRowsPerSplit = 1 << 20;
-constexpr uint32_t kSemanticsRevision = 3;
+constexpr uint32_t kSemanticsRevision = 4;
 // A compressed file without rows may be this large, since gzip stores its name.
 constexpr int64_t kMaxBlankFileBytes = 512;
 constexpr size_t kMaxPreviousLocations = 16;
@@ -98,6 +98,40 @@ PlannedInput PlanAndSampleInput(InputFiles& input, const SourceSpec& spec) {
   });
   plan.samples = SampleFiles(input.files, spec.roots);
   return plan;
+}
+
+// The files are read at their resolved locations, so the name of a link must not state another
+// time.
+void CheckLinkedTimeKey(const std::string& location, const InputLayout& layout,
+                        const SourceSpec& spec) {
+  const std::optional<std::string>& key = spec.options.time_column;
+  if (!key || layout.location().empty() || layout.column_indexes(kTimeRole) != kNoColumn) return;
+  const auto find_time = [&](const std::string& path) {
+    return FindPartitionValue({path + "/", spec.options, spec.objective}, *key);
+  };
+  const std::string target = ResolveLocation(location, spec.roots);
+  if (const auto time = find_time(location); time && time != find_time(target)) {
+    throw Error(kInvalid,
+                "{} leads to {}, so its time is ambiguous; give that target as the input, or the "
+                "directory that holds the link",
+                location, target);
+  }
+}
+
+// The files of a table lack the columns that were added later, and their rows are null there.
+void CheckTableValueColumn(const InputFiles& input, const InputLayout& layout,
+                           const InputOptions& options) {
+  if (layout.location().empty() || layout.column_indexes(kValueRole) != kNoColumn ||
+      options.value_column || options.is_value_optional) {
+    return;
+  }
+  for (const std::string& name : input.table_columns) {
+    if (!IsRoleName(name, kValueRole, options)) continue;
+    throw Error(kInvalid,
+                "{}: the value is null, since the file lacks its table's column {}; set "
+                "--value-column to \"none\" to count each row as 1",
+                layout.location(), QuoteText(name));
+  }
 }
 
 // Returns a Unix time. The deletion of a local file changes its directory; S3 keeps no such time.
@@ -187,6 +221,8 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
   for (size_t input_index = 0; input_index < inputs.size(); ++input_index) {
     const InputFiles& input = listed_inputs[input_index];
     auto& [layout, descriptors, samples] = plans[input_index];
+    CheckLinkedTimeKey(inputs[input_index], layout, spec);
+    CheckTableValueColumn(input, layout, spec.options);
     AddInputLayout(layout, is_validation, listing);
     std::ranges::copy(input.side_files, std::back_inserter(side_files));
     listing.changed_at_ms =

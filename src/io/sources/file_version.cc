@@ -24,12 +24,19 @@ constexpr uint32_t kZfsMagic = 0x2fc12fc1;
 constexpr uint32_t kBcachefsMagic = 0xca451a4e;
 constexpr auto kDiskFileSystems =
     std::to_array<uint32_t>({EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
-                             OVERLAYFS_SUPER_MAGIC, kZfsMagic, kBcachefsMagic});
+                             kZfsMagic, kBcachefsMagic});
+// Their pages may never become clean. An overlay can have tmpfs above it, or ignore every sync.
+constexpr auto kHashedFileSystems =
+    std::to_array<uint32_t>({TMPFS_MAGIC, RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC});
 
-bool WriteBackDirtyPages(const std::string& path) {
+// A write sets the file's times at its start, and holds the inode's lock until its end. SEEK_DATA
+// waits for that lock, as a read does on XFS.
+bool CompletePendingWrites(const std::string& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
   if (descriptor < 0) return false;
-  const bool is_written = fdatasync(descriptor) == 0;
+  char byte = 0;
+  const bool is_written = lseek(descriptor, 0, SEEK_DATA) >= 0 && read(descriptor, &byte, 1) >= 0 &&
+                          fdatasync(descriptor) == 0;
   close(descriptor);
   return is_written;
 }
@@ -48,7 +55,7 @@ uint64_t HashFileContent(const std::string& path, const AllowedRoots& roots) {
 // within the resolution of that time would leave it equal, so such a recent file has no version.
 //
 // A store through a shared mapping sets that time only if its page is clean, so the pages are
-// written back first. Those of tmpfs never become clean, so there the content is hashed. On a
+// written back first. Where that may not clean them, the content is hashed. On a
 // network mount, one worker would need longer for that than all workers need for the ingest.
 std::optional<std::string> FindLocalFileVersion(const std::string& path,
                                                 const AllowedRoots& roots) {
@@ -56,18 +63,18 @@ std::optional<std::string> FindLocalFileVersion(const std::string& path,
   struct statfs file_system{};
   if (statfs(path.c_str(), &file_system) != 0) return std::nullopt;
   const auto type = static_cast<uint32_t>(file_system.f_type);
-  const bool is_in_memory = type == TMPFS_MAGIC || type == RAMFS_MAGIC;
-  if (!is_in_memory && std::ranges::count(kDiskFileSystems, type) == 0) return std::nullopt;
+  const bool is_hashed = std::ranges::count(kHashedFileSystems, type) > 0;
+  if (!is_hashed && std::ranges::count(kDiskFileSystems, type) == 0) return std::nullopt;
   const auto now = std::chrono::system_clock::now().time_since_epoch();
   struct stat status{};
-  if (!WriteBackDirtyPages(path) || stat(path.c_str(), &status) != 0) return std::nullopt;
+  if (!CompletePendingWrites(path) || stat(path.c_str(), &status) != 0) return std::nullopt;
   const auto changed_at = std::chrono::seconds(status.st_ctim.tv_sec) +
                           std::chrono::nanoseconds(status.st_ctim.tv_nsec);
   if (now - changed_at <= (status.st_ctim.tv_nsec == 0 ? milliseconds(3000) : milliseconds(20))) {
     return std::nullopt;
   }
   return fmt::format("inode {}, changed at {}, hash {}", status.st_ino, changed_at.count(),
-                     is_in_memory ? HashFileContent(path, roots) : 0);
+                     is_hashed ? HashFileContent(path, roots) : 0);
 }
 
 }  // namespace

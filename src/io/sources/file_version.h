@@ -13,7 +13,7 @@ namespace dsgd {
 //
 //   S3                          The ETag: `listed_entity_tag`, or else that of a HEAD request.
 //   A file system on a disk     The inode and the status change time.
-//   tmpfs                       The same, and a hash of the content.
+//   tmpfs, an overlay           The same, and a hash of the content.
 //
 // Returns nothing without evidence, and then no cached data may be used or kept for the file: on
 // any other file system, such as NFS or FUSE, and for a local file that has only just changed.

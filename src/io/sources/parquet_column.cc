@@ -94,8 +94,8 @@ bool ParquetColumn::ContradictsText(std::string_view bytes) const {
   return !is_hexadecimal_ && HasUntypedBytes() && std::ranges::any_of(bytes, absl::ascii_iscntrl);
 }
 
-bool ParquetColumn::DetectBinaryValues() {
-  if (!HasUntypedBytes()) return false;
+void ParquetColumn::DetectBinaryValues() {
+  if (!HasUntypedBytes()) return;
   arrow::util::InitializeUTF8();
   int64_t binary_count = 0;
   int64_t text_count = 0;
@@ -106,7 +106,7 @@ bool ParquetColumn::DetectBinaryValues() {
       if (!IsNull(index)) ++(IsPrintableText(GetText(index)) ? text_count : binary_count);
     }
   }
-  return binary_count > text_count;
+  is_hexadecimal_ = binary_count > text_count;
 }
 
 void ParquetColumn::OpenRowGroup(int group_index, int64_t batch_size) {

@@ -30,12 +30,11 @@ class ParquetColumn {
   ParquetColumn(parquet::arrow::FileReader& reader, const parquet::arrow::SchemaField& field,
                 bool is_time, const std::string& location);
 
-  // Returns whether the schema declares bytes that may or may not be text, and most values in the
-  // first batch are not. It replaces the last batch.
-  bool DetectBinaryValues();
-  // From now on, the text of such bytes is their hexadecimal digits. Otherwise it is the bytes
-  // themselves, without the NUL bytes that pad a fixed length.
-  void EnableHexadecimal() { is_hexadecimal_ = HasUntypedBytes(); }
+  // For a column of ids, whose schema may declare bytes that may or may not be text. If most of
+  // the file's first values are not, the text of each is its hexadecimal digits from now on.
+  // Otherwise it is the bytes, without the NUL bytes that pad a fixed length.
+  void DetectBinaryValues();
+  bool IsHexadecimal() const { return is_hexadecimal_; }
 
   void OpenRowGroup(int group_index, int64_t batch_size);
 

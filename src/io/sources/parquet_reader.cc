@@ -153,21 +153,24 @@ ParquetFields ListFields(const parquet::arrow::FileReader& reader, const InputOp
   return fields;
 }
 
-// Returns the first fields of a column, or none if its type is a timestamp or a date.
+// Returns the first fields of a column that are not missing, or none if its type is a timestamp or
+// a date.
 std::vector<std::string> SampleFields(parquet::arrow::FileReader& reader,
                                       const parquet::arrow::SchemaField& field,
                                       const std::string& location) {
   ParquetColumn column(reader, field, /*is_time=*/true, location);
   std::vector<std::string> fields;
   if (column.HoldsTimes()) return fields;
-  auto remaining_count = static_cast<int64_t>(kSampleRowCount);
-  for (int group = 0; group < reader.num_row_groups() && remaining_count > 0; ++group) {
-    column.OpenRowGroup(group, remaining_count);
-    const int64_t row_count = column.ReadBatch();
-    for (int64_t index = 0; index < row_count; ++index) {
-      if (!column.IsNull(index)) fields.push_back(column.FormatField(index));
+  for (int group = 0; group < reader.num_row_groups(); ++group) {
+    column.OpenRowGroup(group, kTextBatchRows);
+    while (const int64_t row_count = column.ReadBatch()) {
+      for (int64_t index = 0; index < row_count; ++index) {
+        if (column.IsNull(index)) continue;
+        if (std::string text = column.FormatField(index); !IsMissingValue(text))
+          fields.push_back(std::move(text));
+        if (fields.size() == kSampleRowCount) return fields;
+      }
     }
-    remaining_count -= row_count;
   }
   return fields;
 }
@@ -192,18 +195,21 @@ void RefuseIcebergFile(const parquet::FileMetaData& metadata, const std::string&
     return footer != nullptr && footer->Contains(key);
   };
   const parquet::schema::GroupNode& schema = *metadata.schema()->group_node();
-  // Protobuf and Thrift write the numbers of their fields there.
-  const bool has_table_field_ids =
-      !has_key("parquet.proto.class") && !has_key("thrift.class") &&
-      std::ranges::all_of(std::views::iota(0, schema.field_count()),
-                          [&](int index) { return schema.field(index)->field_id() > 0; });
+  // Protobuf and Thrift write the numbers of their fields there, and some writers 0 for every
+  // field.
+  const auto ids =
+      std::views::iota(0, schema.field_count()) |
+      std::views::transform([&](int index) { return schema.field(index)->field_id(); });
+  const bool has_table_field_ids = !has_key("parquet.proto.class") && !has_key("thrift.class") &&
+                                   std::ranges::all_of(ids, [](int id) { return id >= 0; }) &&
+                                   std::ranges::count(ids, 0) <= 1;
   if (!has_key("iceberg.schema") && !has_table_field_ids) return;
-  throw Error(
-      kInvalid,
-      "{} is a data file of an Iceberg table ({}), and may hold deleted and replaced rows; "
-      "give a file list (*.files.json) of the live files, as from dsgd.write_file_list",
-      location,
-      has_key("iceberg.schema") ? "its footer has iceberg.schema" : "judging by its field ids");
+  throw Error(kInvalid,
+              "{} is a data file of an Iceberg table ({}), and may hold deleted and replaced rows; "
+              "give a file list (*.files.json) of the live files, as from dsgd.write_file_list",
+              location,
+              has_key("iceberg.schema") ? "its footer has iceberg.schema"
+                                        : "or of a similar one, judging by its field ids");
 }
 
 // A sample of the values can only cause an error, so one check of a file is enough.
@@ -240,8 +246,7 @@ class RowGroupReader {
         if (columns_[role]->HoldsText()) max_batch_size_ = kTextBatchRows;
       }
     }
-    if (request.split.layout().has_binary_users()) columns_[kUserRole]->EnableHexadecimal();
-    if (request.split.layout().has_binary_items()) columns_[kItemRole]->EnableHexadecimal();
+    for (const ColumnRole role : {kUserRole, kItemRole}) columns_[role]->DetectBinaryValues();
   }
 
   void ReadRowGroup(int group_index, uint64_t first_row, int64_t row_count) {
@@ -269,8 +274,11 @@ class RowGroupReader {
 
   SplitSummary Finish() {
     ContentEvidence evidence;
-    evidence.mutable_users()->set_has_other_text_id(columns_[kUserRole]->IsDeclaredAsText());
-    evidence.mutable_items()->set_has_other_text_id(columns_[kItemRole]->IsDeclaredAsText());
+    for (const ColumnRole role : {kUserRole, kItemRole}) {
+      auto& ids = role == kUserRole ? *evidence.mutable_users() : *evidence.mutable_items();
+      ids.set_has_other_text_id(columns_[role]->IsDeclaredAsText());
+      if (columns_[role]->IsHexadecimal()) ids.set_binary_location(location_);
+    }
     SplitSummary summary = collector_.Finish(std::move(evidence));
     summary.has_string_users = columns_[kUserRole]->IsDeclaredAsText();
     summary.has_string_items = columns_[kItemRole]->IsDeclaredAsText();
@@ -343,16 +351,7 @@ InputLayout DetectParquetLayout(const InputFile& file, const LayoutRequest& requ
   const ParquetFooter footer = ReadFooter(file);
   if (footer.metadata->num_rows() == 0) return {};
   return RunWithReader(file, footer, kSampleBufferBytes, [&](parquet::arrow::FileReader& reader) {
-    InputLayout layout = SelectFields(reader, request, /*checks_values=*/true);
-    const ParquetFields fields = ListFields(reader, request.options);
-    const auto has_binary_ids = [&](ColumnRole role) {
-      return ParquetColumn(reader, *fields[layout.column_indexes(role)].second, /*is_time=*/false,
-                           file.location)
-          .DetectBinaryValues();
-    };
-    layout.set_has_binary_users(has_binary_ids(kUserRole));
-    layout.set_has_binary_items(has_binary_ids(kItemRole));
-    return layout;
+    return SelectFields(reader, request, /*checks_values=*/true);
   });
 }
 

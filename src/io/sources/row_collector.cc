@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/error.h"
 #include "base/number_parser.h"
@@ -132,8 +133,7 @@ bool RowCollector::TryAppendBatch(RatingBatch batch) {
   if (!std::ranges::all_of(batch.values, [](float value) { return IsValidValue(value); }))
     return false;
   Flush();
-  request_.consume(batch);
-  has_flushed_ = true;
+  PassOnBatch(batch);
   return true;
 }
 
@@ -153,6 +153,11 @@ void RowCollector::RejectRow(uint64_t row, std::string_view cause) {
 
 SplitSummary RowCollector::Finish(ContentEvidence evidence) {
   Flush();
+  MergeContentEvidence(spellings_, evidence);
+  for (auto* ids : {evidence.mutable_users(), evidence.mutable_items()}) {
+    if (!has_flushed_) ids->clear_binary_location();  // No row is in the window.
+    if (request_.options.has_literal_ids) ids->clear_signed_hash_location();
+  }
   // The listing has checked the partition keys.
   if (request_.options.time_column && !request_.options.time_format && !partition_value_) {
     AddTimeEvidence(
@@ -187,14 +192,21 @@ bool RowCollector::CheckTextId(uint64_t row, std::string_view role, std::string_
   return false;
 }
 
+void RowCollector::PassOnBatch(const RatingBatch& batch) {
+  if (!std::exchange(has_flushed_, true)) {
+    AddIdSpellings(batch.users, request_.location, *spellings_.mutable_users());
+    AddIdSpellings(batch.items, request_.location, *spellings_.mutable_items());
+  }
+  request_.consume(batch);
+}
+
 void RowCollector::Flush() {
   for (const bool is_validation : {false, true}) {
     RatingBatch& batch = batches_[is_validation];
     const size_t row_count = batch.values.size();
     if (row_count == 0) continue;
     batch.is_validation = is_validation;
-    request_.consume(batch);
-    has_flushed_ = true;
+    PassOnBatch(batch);
     batch = {};
     batch.users.reserve(row_count);
     batch.items.reserve(row_count);

@@ -96,6 +96,7 @@ class RowCollector {
   void RejectValue(uint64_t row, double value);
   bool CheckTextId(uint64_t row, std::string_view role, std::string_view text);
   bool SelectPartitionRow(uint64_t row);
+  void PassOnBatch(const RatingBatch& batch);
   void Flush();
 
   const ReadRequest& request_;
@@ -110,6 +111,7 @@ class RowCollector {
   std::array<RatingBatch, 2> batches_;  // By is_validation.
   size_t text_bytes_ = 0;               // Of the ids in batches_.
   SplitSummary summary_;
+  ContentEvidence spellings_;
   bool has_flushed_ = false;
   // The role of a table's ids, until one of them is text. Otherwise empty.
   std::string_view table_id_role_;
