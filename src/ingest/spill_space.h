@@ -11,7 +11,7 @@
 
 namespace dsgd {
 
-// Lets this process have up to `max_bytes` in unnamed files of `directory`. It has no effect if
+// Lets this process have up to `max_bytes` in an unnamed file of `directory`. It has no effect if
 // the directory is itself in memory. Call it before any thread allocates.
 void SetSpillSpace(std::filesystem::path directory, uint64_t max_bytes);
 
@@ -20,5 +20,8 @@ bool HasSpillSpace();
 // Returns an empty buffer if `size` exceeds the remaining budget, if less than a tenth of the file
 // system would stay free, or if the file system fails.
 Buffer TryAllocateSpilledBuffer(size_t size);
+// Throws kCorruption if the disk has failed to write a spilled page since the last call. The kernel
+// may drop such a page, which then reads as zeros, so no result may be used before this call.
+void CheckSpillWrites();
 
 }  // namespace dsgd

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from time import sleep
 
-from support.local_cluster import wait_until
+from support.local_cluster import build_preload_library, wait_until
 from test_memory_limit import PROCESS_MIB, get_required_mebibytes, run_job, set_memory_limit
 
 
@@ -13,7 +13,7 @@ def read_private_mebibytes(cluster, name):
     return int(status.split("RssAnon:")[1].split()[0]) // 1024
 
 
-def test_ingest_spills_to_the_data_directory(start_cluster):
+def test_ingest_spills_to_the_data_directory(start_cluster, tmp_path, monkeypatch):
     job = ["synthetic:ratings=50000000", "--objective=plays", "--model=m", "--rank=4"]
     job += ["--epochs=1", "--initialization=random", "--force-ingest"]
     cluster = start_cluster(1, "--meta-nodes=1", "--threads=2")
@@ -29,6 +29,13 @@ def test_ingest_spills_to_the_data_directory(start_cluster):
     assert status.result().get("digest") == expected_digest, status.result()
     assert "keeps part of its data in" in cluster.read_log("worker-0")
     assert not list(cluster.get_data_directory("worker-0").glob("spill-*"))
+
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", build_preload_library("spill_fault", tmp_path))
+        set_memory_limit(cluster, limit_mib)
+    status = run_job(cluster, job)
+    assert (status.get("digest"), status["attempt"]) == (expected_digest, 2)
+    assert "has failed to write data that ingest spilled" in cluster.read_log("meta-0")
 
     cluster.update_config("worker-0", segment_cache_bytes=0)
     set_memory_limit(cluster, limit_mib)

@@ -8,6 +8,7 @@
 #include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/rounds.h"
 #include "ingest/shuffle/trained_pairs.h"
+#include "ingest/spill_space.h"
 #include "model/core/core_sample.h"
 #include "model/held_out_users.h"
 #include "model/objectives/objective.h"
@@ -312,6 +313,7 @@ IngestResult FinishSegment(SampledSegment previous, RoundContext& context, Round
   if (facts.layout.stripe_count > 0)
     result.segment = std::make_shared<SegmentData>(std::move(previous.segment));
   context.ReleaseFreeMemory(facts);
+  CheckSpillWrites();
   return result;
 }
 
