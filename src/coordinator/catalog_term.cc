@@ -8,6 +8,7 @@
 #include "base/timestamp.h"
 #include "coordinator/jobs/required_manifests.h"
 #include "coordinator/records/stored_record.h"
+#include "meta/chunk_checksum.h"
 
 namespace dsgd {
 namespace {
@@ -21,6 +22,25 @@ constexpr const char* kNodePrefix = "catalog/nodes/";
 bool IsBackedUp(const std::string& key) {
   return !key.starts_with("membership/") && !key.starts_with("restores/") &&
          key != kRollbackPendingKey;
+}
+
+bool IsDamaged(const KeyValueMap::value_type& record) {
+  return record.second.starts_with(kChunkMagic);
+}
+
+// Returns the highest number of a version, job or transfer in the readable records. After an
+// earlier loss of writes, it may be ahead of the clock.
+uint64_t FindHighestNumber(const KeyValueMap& records) {
+  uint64_t highest_number = 0;
+  for (const auto& [key, value] : records) {
+    if (!key.starts_with("catalog/") || key.starts_with(kManifestPrefix)) continue;
+    const Json record = Json::parse(value, nullptr, /*allow_exceptions=*/false);
+    for (const char* field : {"version", "last_version", "sequence"}) {
+      if (record.contains(field) && record[field].is_number_unsigned())
+        highest_number = std::max(highest_number, record[field].get<uint64_t>());
+    }
+  }
+  return highest_number;
 }
 
 bool HasJobsOrVersions(const KeyValueMap& records) {
@@ -79,7 +99,16 @@ void CatalogTerm::BackUp(const std::shared_ptr<CatalogBackup>& backup,
                          const Coordinator::Reply& reply) {
   if (closing_reason_) return ReplyWhenCommitted(reply, *closing_reason_);
   store_.ReadPrefix("", scope_.Bind([this, backup, reply](KeyValueMap records) {
-    std::erase_if(records, [](const auto& entry) { return !IsBackedUp(entry.first); });
+    // The catalog works without a ledger or an archived status.
+    std::erase_if(records, [](const auto& entry) {
+      return !IsBackedUp(entry.first) ||
+             (entry.first.starts_with(kArchivePrefix) && IsDamaged(entry));
+    });
+    if (const auto damaged = std::ranges::find_if(records, IsDamaged); damaged != records.end()) {
+      return reply(Error(ErrorCode::kCorruption,
+                         "the record {} is damaged, so no backup was made; restore an earlier one",
+                         damaged->first));
+    }
     *backup = {loop_.GetUnixMilliseconds(), std::move(records)};
     reply(Json());
   }));
@@ -109,7 +138,9 @@ void CatalogTerm::Restore(const std::shared_ptr<const CatalogBackup>& backup,
       return reply(Error(
           ErrorCode::kConflict,
           "the backup is of catalog {}, but this cluster has jobs or models in catalog {}; nothing "
-          "was changed. To discard them, restart all nodes with empty data directories",
+          "was changed. To discard them, restart the meta nodes, and any worker of that catalog, "
+          "with "
+          "empty data directories",
           catalog_id, stored_id));
     }
     scope_.CancelAll();  // Neither another restore nor the coordinator may start now.
@@ -168,8 +199,9 @@ void CatalogTerm::ReplaceRecords(const CatalogBackup& backup, const KeyValueMap&
     if (is_replaced(key) && !is_current) store_.Commit({{key, value}}, [] {});
   }
   identity.term_offset = stored_identity.term_offset;
-  const uint64_t min_time_ms = std::max({identity.version_floor, stored_identity.version_floor,
-                                         static_cast<uint64_t>(backup.created_at_ms)});
+  const uint64_t min_time_ms = std::max(
+      {identity.version_floor, stored_identity.version_floor, FindHighestNumber(backup.records),
+       FindHighestNumber(stored_records), static_cast<uint64_t>(backup.created_at_ms)});
   identity.rollback_time_ms = min_time_ms;
   store_.Commit({identity.Encode(), EncodePendingRollback(min_time_ms, 0)}, [] {});
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "meta/chunk_checksum.h"
 #include "support/simulation/simulated_meta_store.h"
 
 namespace dsgd {
@@ -156,6 +157,28 @@ TEST_F(CatalogTermTest, ARestoreReplacesTheCoordinatorsLastWritesAndConfirmsNone
   WaitForReply();
   EXPECT_THAT(ListArchive(), testing::IsEmpty());
   EXPECT_TRUE(store_->HasResigned());
+}
+
+TEST_F(CatalogTermTest, ABackupHoldsNoDamagedRecord) {
+  ElectLeader();
+  Create();
+  etcd_.values["archive/ledger"] = kChunkMagic;
+  EXPECT_FALSE(BackUp()->records.contains("archive/ledger"));
+  etcd_.values["catalog/versions/m/1"] = kChunkMagic;
+  EXPECT_THAT([&] { BackUp(); },
+              testing::ThrowsMessage<Error>(HasSubstr("catalog/versions/m/1 is damaged")));
+}
+
+TEST_F(CatalogTermTest, ARestoreContinuesAboveNumbersThatAreAheadOfTheClock) {
+  constexpr uint64_t kNumber = uint64_t{1} << 42;
+  ElectLeader();
+  Create();
+  const auto backup = BackUp();
+  etcd_.values["catalog/version_summaries/m/1"] = Json{{"version", kNumber}}.dump();
+  term_->Restore(backup, "request", ExpectReply());
+  WaitForReply();
+  ElectLeader();
+  EXPECT_GE(CatalogIdentity::Read(opened_snapshot_.value()).version_floor, kNumber);
 }
 
 TEST_F(CatalogTermTest, ARestoreKeepsThePresentNodesAndReplacesADamagedIdentity) {
