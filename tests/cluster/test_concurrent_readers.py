@@ -1,14 +1,17 @@
 """Repeated publications, and a PyArrow reader that is listing a table while it changes."""
 
 import os
+import re
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
+import pandas
 import psutil
 import pyarrow.parquet as pq
 import pytest
-from support.local_cluster import build_preload_library, wait_until
+from support.local_cluster import REPOSITORY, build_preload_library, wait_until
 from support.s3_server import read_tree
 
 JOB = ["synthetic:ratings=20000", "--rank", 4, "--epochs", 1, "--grid-size", 4, "--wait"]
@@ -51,6 +54,27 @@ def test_writing_the_same_model_again_does_not_disturb_a_reader(
     command = ["export", kind, "--output"] if kind == "export" else ["publish", kind]
     row_count = read_during(table, lambda: shared_cluster.run("model", *command, location))
     assert row_count == len(pq.read_table(table)) > 0
+
+
+def test_the_manuals_reader_fails_if_retention_overtakes_it(shared_cluster, tmp_path, monkeypatch):
+    def publish_version():
+        options = ["--publish", tmp_path / "published/{version}", "--publish-top-k", 3]
+        shared_cluster.run("submit", *JOB, "--model", "followed", *options, "--keep-versions", 2)
+
+    def read_during_retention(path):
+        """PyArrow returns the parts that it has found before the deletion."""
+        first_part = pq.read_table(min(Path(path).glob("*.parquet"))).to_pandas()
+        for _ in range(2):
+            publish_version()
+        return first_part
+
+    manual = (REPOSITORY / "docs/manual.md").read_text()
+    reader = re.search(r"### Following the newest version.*?```python(.*?)print", manual, re.DOTALL)
+    publish_version()
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(pandas, "read_parquet", read_during_retention)
+    with pytest.raises(FileNotFoundError, match=r"model\.json"):
+        exec(reader[1], {})
 
 
 def test_a_repeated_publication_keeps_the_recommendations(shared_cluster, tmp_path):
