@@ -128,9 +128,8 @@ void BlobDeletion::DeleteSurplusCopies(const Digest& digest, uint64_t last_repor
     proto::blob::Copy* removal = orders_.GetPendingOrders(copy.node->identity.name).add_remove();
     EncodeBlobKey(digest, removal->mutable_key());
     removal->set_id(copy.id);
-    removal->set_is_unknown(!blob.was_referenced);
-    if (blob.was_referenced)
-      index_.GetInventory(copy.node->identity.name).adopted_digests.erase(digest);
+    // Such a copy is a reference of its blob until the catalog has released that.
+    removal->set_is_released(copy.is_retained || copy.is_adopted);
     index_.RemoveCopy(*copy.node, digest);
   }
 }

@@ -58,7 +58,7 @@ class BlobDirectory::State {
   BlobIndex& GetIndex() { return index_; }
   BlobRepair& GetRepair() { return repair_; }
   BlobDeletion& GetDeletion() { return deletion_; }
-  const BlobReferences& GetReferences() const { return references_; }
+  BlobReferences& GetReferences() { return references_; }
   BlobLocations& GetLocations() { return locations_; }
 
   ReleaseHandle AddReference(std::vector<Digest> digests, ReferenceKind kind) {
@@ -200,7 +200,7 @@ class BlobDirectory::State {
       loop_, [this](const Digest& digest, BlobEntry& blob) { references_.Review(digest, blob); }};
   BlobRepair repair_{loop_, membership_, index_, orders_};
   BlobDeletion deletion_;
-  BlobReferences references_{index_, repair_, deletion_};
+  BlobReferences references_{index_, orders_, repair_, deletion_};
   BlobLocations locations_{
       loop_, index_, orders_, repair_, deletion_, references_, [this] { UpdatePlacement(); }};
   ClusterSize cluster_size_;
@@ -339,19 +339,13 @@ size_t BlobDirectory::CountCopies(const std::string& node_name) const {
   return state_->GetIndex().GetInventory(node_name).digests->size();
 }
 
-bool BlobDirectory::HasRetainedCopies(const std::string& node_name) const {
-  const auto is_unreferenced = [this](const Digest& digest) {
-    const BlobEntry* blob = state_->GetIndex().FindBlob(digest);
-    return blob == nullptr || blob->reference_count == 0;
-  };
-  const BlobIndex::Inventory& inventory = state_->GetIndex().GetInventory(node_name);
-  return std::ranges::any_of(inventory.retained_digests, is_unreferenced) ||
-         std::ranges::any_of(inventory.adopted_digests, is_unreferenced);
+void BlobDirectory::ReleaseRetainedBlobs(const std::vector<Digest>& digests) {
+  state_->GetReferences().ReleaseRetainedBlobs(digests);
 }
 
 bool BlobDirectory::HasReferencedCopies(const std::string& node_name) const {
   const BlobIndex::Inventory& inventory = state_->GetIndex().GetInventory(node_name);
-  return !inventory.is_complete ||
+  return !inventory.is_complete || state_->GetIndex().HasQueuedReviews() ||
          std::ranges::any_of(*inventory.digests, [this](const Digest& digest) {
            return state_->GetIndex().FindBlob(digest)->reference_count > 0;
          });

@@ -43,6 +43,9 @@ class BlobDirectory {
                                                   int64_t committed_at_ms = 0,
                                                   bool is_optional = false);
 
+  // A blob that a node retains (CatalogBinding) has a version's reference, unless a version has
+  // referenced it in this term or it is among `digests`, whose version the catalog has deleted.
+  void ReleaseRetainedBlobs(const std::vector<Digest>& digests);
   // Until the returned handle is released, the repair of versions' shards that still have two
   // copies leaves most of their holders' links to a job.
   [[nodiscard]] ReleaseHandle ThrottleRepair();
@@ -119,8 +122,6 @@ class BlobDirectory {
   size_t CountCopies(const std::string& node_name) const;
   // It is also true until the node has reported its whole inventory.
   bool HasReferencedCopies(const std::string& node_name) const;
-  // Whether the node keeps unreferenced blobs, for versions that the catalog may have lost.
-  bool HasRetainedCopies(const std::string& node_name) const;
 
  private:
   class State;

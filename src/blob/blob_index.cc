@@ -60,12 +60,11 @@ BlobEntry& BlobIndex::AddCopy(const NodeRecord& node, const proto::blob::Copy& a
   std::erase_if(blob.copies, [&](const ReportedCopy& copy) { return copy.node == &node; });
   blob.copies.reserve(kBlobCopyCount);
   blob.size = std::max(blob.size, added.size());
-  blob.copies.push_back({&node, added.id(), ++report_count_});
+  blob.copies.push_back(
+      {&node, added.id(), ++report_count_, std::nullopt, added.is_retained(), added.is_adopted()});
   Inventory& inventory = GetInventory(node.identity.name);
   if (inventory.digests->insert(digest).second) inventory.byte_count += blob.size;
   max_blob_size_ = std::max(max_blob_size_, blob.size);
-  if (added.is_retained()) inventory.retained_digests.insert(digest);
-  if (added.is_adopted()) inventory.adopted_digests.insert(digest);
   return blob;
 }
 

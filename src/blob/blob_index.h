@@ -25,8 +25,6 @@ class BlobIndex {
     bool is_writing = false;               // As in proto::blob::Report.
     uint64_t byte_count = 0;               // Of `digests`.
     uint64_t capacity_bytes = UINT64_MAX;  // As in proto::blob::Report.
-    DigestSet retained_digests;
-    DigestSet adopted_digests;  // Without those whose removal the node will obey.
   };
 
   // `review` schedules whatever a blob needs after a change. It may call EraseBlob.

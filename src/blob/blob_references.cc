@@ -1,5 +1,10 @@
 #include "blob/blob_references.h"
 
+#include <algorithm>
+#include <utility>
+
+#include "protocol/blob_key.h"
+
 namespace dsgd {
 
 void BlobReferences::ChangeCounts(const std::vector<Digest>& digests, ReferenceKind kind,
@@ -24,7 +29,29 @@ void BlobReferences::ChangeCounts(const std::vector<Digest>& digests, ReferenceK
   }
 }
 
+// A blob that a node retains, and that this catalog has never known, may belong to a version of a
+// newer backup. It is repaired and handed over as that version would be, and new copies are
+// retained.
+void BlobReferences::UpdateRetention(const Digest& digest, BlobEntry& blob) {
+  const auto is_retained_copy = [&](const ReportedCopy& copy) {
+    return copy.is_retained || (copy.is_adopted && !blob.was_referenced);
+  };
+  const bool is_retained = !blob.was_version_shard &&
+                           std::ranges::any_of(blob.copies, is_retained_copy) &&
+                           !released_digests_.contains(digest);
+  const int change = int{is_retained} - int{std::exchange(blob.is_retained, is_retained)};
+  blob.reference_count += change;
+  blob.version_reference_count += change;
+  if (!is_retained) return;
+  for (ReportedCopy& copy : blob.copies) {
+    if (is_retained_copy(copy)) continue;
+    copy.is_retained = true;
+    EncodeBlobKey(digest, orders_.GetPendingOrders(copy.node->identity.name).add_retain());
+  }
+}
+
 void BlobReferences::Review(const Digest& digest, BlobEntry& blob) {
+  if (is_settled_) UpdateRetention(digest, blob);
   const bool is_referenced = blob.reference_count > 0;
   under_replicated_count_ -= blob.is_under_replicated;
   const bool expects_copies =

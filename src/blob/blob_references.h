@@ -19,14 +19,18 @@ inline bool IsVersionReference(ReferenceKind kind) {
 // The arguments of the constructor outlive it.
 class BlobReferences {
  public:
-  BlobReferences(BlobIndex& index, BlobRepair& repair, BlobDeletion& deletion)
-      : index_(index), repair_(repair), deletion_(deletion) {}
+  BlobReferences(BlobIndex& index, BlobOrders& orders, BlobRepair& repair, BlobDeletion& deletion)
+      : index_(index), orders_(orders), repair_(repair), deletion_(deletion) {}
 
   void ChangeCounts(const std::vector<Digest>& digests, ReferenceKind kind, int change);
   // Schedules whatever the blob needs after a change to its references, copies or their nodes. It
   // may erase `blob`.
   void Review(const Digest& digest, BlobEntry& blob);
 
+  // As BlobDirectory::ReleaseRetainedBlobs.
+  void ReleaseRetainedBlobs(const std::vector<Digest>& digests) {
+    released_digests_.insert(digests.begin(), digests.end());
+  }
   // Call it once all references and copies are known. Until then, only the blobs of jobs are
   // repaired.
   void Settle();
@@ -38,9 +42,13 @@ class BlobReferences {
   }
 
  private:
+  void UpdateRetention(const Digest& digest, BlobEntry& blob);
+
   BlobIndex& index_;
+  BlobOrders& orders_;
   BlobRepair& repair_;
   BlobDeletion& deletion_;
+  DigestSet released_digests_;
   bool is_settled_ = false;
   size_t under_replicated_count_ = 0;
   size_t under_replicated_version_shard_count_ = 0;

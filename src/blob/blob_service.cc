@@ -39,7 +39,9 @@ class BlobService::State {
         store_(
             loop, disk, executor,
             {.on_added =
-                 [this](const std::vector<BlobCopy>& copies) { SendReport(CreateReport(copies)); },
+                 [this](const std::vector<BlobCopy>& copies) {
+                   SendReport(CreateInventoryReport(copies));
+                 },
              .on_lost = [this](const Digest& digest) { ReportLost(digest); },
              .on_fault_changed = [&link](const std::string& reason) { link.SetFault(reason); },
              .on_loaded = [this] { StartInventory(); },
@@ -125,7 +127,7 @@ class BlobService::State {
       const std::vector<BlobCopy> next = store_.ListCopies(digest, 1);
       if (!next.empty() && next.front().digest == digest) copies.push_back(next.front());
     }
-    proto::blob::Report report = CreateReport(copies);
+    proto::blob::Report report = CreateInventoryReport(copies);
     report.set_answers_query(true);
     SendReport(report);
   }
@@ -136,8 +138,8 @@ class BlobService::State {
     for (const auto& key : orders.verify()) Verify(DecodeBlobKey(key));
     for (const auto& copy : orders.remove()) {
       const Digest digest = DecodeBlobKey(copy.key());
-      if (copy.is_unknown() && link_.IsAdoptedBlob(digest)) continue;
-      if (link_.MayDeleteBlob(digest)) store_.Remove(digest, copy.id());
+      if (!copy.is_released() && link_.IsAdoptedBlob(digest)) continue;
+      if (link_.MayDeleteBlob(digest, copy.is_released())) store_.Remove(digest, copy.id());
     }
     for (const auto& location : orders.locations()) {
       std::vector<BlobSource> sources;
@@ -146,6 +148,7 @@ class BlobService::State {
       }
       exchange_.SetSources(DecodeBlobKey(location.key()), sources);
     }
+    for (const auto& key : orders.retain()) link_.RetainBlob(DecodeBlobKey(key));
     if (orders.inventory_page_size() > 0) ReportNextPage(orders.inventory_page_size());
   }
 

@@ -23,6 +23,8 @@ struct ReportedCopy {
   uint64_t id = 0;
   uint64_t report_number = 0;  // Orders the copy relative to confirmations of leadership.
   std::optional<TimePoint> verified_at;
+  bool is_retained = false;  // These two are as in proto::blob::Copy.
+  bool is_adopted = false;
 };
 
 struct BlobEntry {
@@ -47,6 +49,7 @@ struct BlobEntry {
   uint8_t lost_tolerance_count = 0;  // See BlobRepair::CountToleratedFailures.
   bool was_referenced = false;
   bool was_version_shard = false;
+  bool is_retained = false;  // One of its version references stands for a version that may be lost.
   bool is_under_replicated = false;
   bool is_under_replicated_version_shard = false;
   bool is_being_repaired = false;    // See BlobRepair::IsRepairing.

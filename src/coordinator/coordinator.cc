@@ -54,21 +54,27 @@ class Coordinator::State {
                WakeWaiters();
                datasets.NotifyAllWorkers();
              }),
-        datasets(store, membership, [this] { return ListDatasetIds(); }),
+        datasets(
+            loop, store, membership,
+            {[this] { return versions.ListDatasetIds(); },
+             [this] { return jobs.ListSuspendedDatasets(); },
+             [this] { return jobs.GetRun() != nullptr ? jobs.GetRun()->GetDatasetId() : ""; }}),
         guard(loop, store, membership, CatalogIdentity::Read(snapshot), [this] {
           return std::vector{jobs.GetLastSequence(), transfers.GetLastSequence(),
                              versions.SumLastNumbers(), jobs.CountFinishedSequences(),
                              transfers.CountFinishedSequences()};
         }) {
-    versions.SetOnManifestsRead([this] { datasets.NotifyAllWorkers(); });
+    nodes.SetSegmentCheck(
+        [this](const std::string& name) { return datasets.GetRepair().IsWorkerNeeded(name); });
     membership.SetRepairCheck([this](const NodeIdentity& node) {
       return blobs.IsRepairing(node.role) ||
+             (node.role == NodeRole::kWorker && datasets.GetRepair().IsRepairing()) ||
              (node.role == NodeRole::kWorker && jobs.GetRun() != nullptr &&
               jobs.GetRun()->IsRebuildingReplicas());
     });
     membership.SetHandoverCheck(
         [this](const std::string& name) {
-          return blobs.IsHandingOver(name) ||
+          return blobs.IsHandingOver(name) || datasets.GetRepair().IsHandingOver(name) ||
                  (jobs.GetRun() != nullptr && jobs.GetRun()->IsHandingOver(name));
         },
         [&store](auto on_confirmed) { store.Commit({}, std::move(on_confirmed)); });
@@ -167,14 +173,6 @@ class Coordinator::State {
 
   Json DescribeCluster() {
     std::vector<std::string> warnings = guard.ListWarnings();
-    for (const auto& [name, node] : membership.GetNodes()) {
-      if (!node.is_draining || !blobs.IsSettled() || !blobs.HasRetainedCopies(name)) continue;
-      warnings.push_back(fmt::format(
-          "{} keeps draining, since it holds shards of versions that the catalog may have lost. To "
-          "give them up, delete retained_blobs and adopted_blobs in its data directory and restart "
-          "it",
-          name));
-    }
     std::ranges::copy(nodes.ListWarnings(), std::back_inserter(warnings));
     std::ranges::copy(versions.GetCandidates().ListWarnings(), std::back_inserter(warnings));
     std::ranges::copy(blobs.ListWarnings(), std::back_inserter(warnings));
@@ -230,16 +228,9 @@ class Coordinator::State {
     Reply reply;
   };
 
-  std::optional<DatasetIds> ListDatasetIds() const {
-    if (!versions.AreManifestsRead()) return std::nullopt;
-    DatasetIds ids{versions.ListDatasetIds(), jobs.ListSuspendedDatasetIds()};
-    if (jobs.GetRun() != nullptr) ids.retained.insert(jobs.GetRun()->GetDatasetId());
-    ids.retained.insert(ids.suspended.begin(), ids.suspended.end());
-    return ids;
-  }
-
   size_t CountUnderReplicatedSegments() const {
-    return jobs.GetRun() != nullptr ? jobs.GetRun()->CountUnderReplicatedSegments() : 0;
+    return datasets.GetRepair().CountLackingSegments() +
+           (jobs.GetRun() != nullptr ? jobs.GetRun()->CountUnderReplicatedSegments() : 0);
   }
 
   size_t CountToleratedFailures() const {
@@ -368,7 +359,6 @@ void Coordinator::DeleteVersions(const std::string& model, uint64_t first_versio
     const VersionRange range{model, first_version, last_version};
     state_->jobs.CheckVersionsUnused(range);
     const std::vector<uint64_t> numbers = state_->versions.DeleteVersions(range);
-    state_->datasets.NotifyAllWorkers();
     return Json{{"model", model}, {"deleted_versions", numbers}};
   });
 }
@@ -381,9 +371,7 @@ void Coordinator::ListCandidates(Reply reply) {
 void Coordinator::PromoteCandidate(const std::string& model, const std::string& job_id,
                                    Reply reply) {
   state_->RespondFromCatalog(std::move(reply), [&] {
-    Json result = state_->jobs.PromoteCandidate(model, job_id, state_->HasHeardAllWorkers());
-    state_->datasets.NotifyAllWorkers();
-    return result;
+    return state_->jobs.PromoteCandidate(model, job_id, state_->HasHeardAllWorkers());
   });
 }
 
@@ -396,7 +384,6 @@ void Coordinator::DeleteCandidate(const std::string& model, const std::string& j
     } else {
       state_->jobs.DescribeJob(job_id);  // Throws for a mistyped id.
     }
-    state_->datasets.NotifyAllWorkers();
     return result;
   });
 }

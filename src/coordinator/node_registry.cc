@@ -263,7 +263,7 @@ std::string NodeRegistry::GetState(const std::string& name, const JobRun* run) c
                                            : context_.blobs.HasReferencedCopies(name);
   // A missing copy may be on this node's disk although the node cannot read it now.
   const bool is_needed = !context_.blobs.IsSettled() || has_needed_copies ||
-                         context_.blobs.HasRetainedCopies(name) ||
+                         has_needed_segments_(name) ||
                          context_.blobs.CountUnderReplicatedVersionShards() > 0 ||
                          (run != nullptr && run->IsWorkerInUse(name));
   if (!is_needed) return "drained";

@@ -26,6 +26,11 @@ class NodeRegistry {
   // node and kConflict for any other node.
   void RemoveNode(const std::string& name);
 
+  // A worker keeps draining while `has_needed_segments` returns true for its name.
+  void SetSegmentCheck(std::function<bool(const std::string&)> has_needed_segments) {
+    has_needed_segments_ = std::move(has_needed_segments);
+  }
+
   // `run` is the running job, or null.
   Json DescribeNode(const std::string& name, const JobRun* run) const;
   // Returns the meta nodes, then the workers of the ring in order, then the other workers.
@@ -48,6 +53,7 @@ class NodeRegistry {
   CoordinatorContext context_;
   Address leader_address_;
   size_t initial_worker_count_;
+  std::function<bool(const std::string&)> has_needed_segments_;
   std::map<std::string, NodeIdentity> nodes_;
   std::map<std::string, Address> committed_addresses_;  // By name.
   std::map<std::string, int64_t> death_times_ms_;       // Unix times, by name.

@@ -28,8 +28,9 @@ enum class Channel : uint8_t {
   kRepair,    // Ratings for a new replica.
   kIngest,
   kBlobs,
-  kSupervisor,    // Between the etcd supervisors of meta nodes.
-  kFirstSubflow,  // This and the following ones carry the chunks of StripedNetwork.
+  kSupervisor,      // Between the etcd supervisors of meta nodes.
+  kStoredSegments,  // Copies of the segments of suspended jobs.
+  kFirstSubflow,    // This and the following ones carry the chunks of StripedNetwork.
 };
 inline constexpr size_t kSubflowCount = 6;
 inline constexpr size_t kChannelCount = static_cast<size_t>(Channel::kFirstSubflow) + kSubflowCount;

@@ -153,6 +153,10 @@ struct CatalogFile::Update {
       retained_digests = ReadDigestList(disk, kRetainedBlobsFileName, blob_disk);
       for (const Digest& digest : unmarked_digests) retained_digests.insert(digest.ToHex());
     }
+    if (!unstored_digests.empty()) {
+      retained_digests.merge(ReadDigestList(disk, kRetainedBlobsFileName, blob_disk));
+      retained_digests.insert(unstored_digests.begin(), unstored_digests.end());
+    }
     checked_digests = found_digests;
     Json new_record = EncodeCatalogState(state);
     const bool has_state_changed = EncodeCatalogState(stored_state) != new_record;
@@ -186,6 +190,7 @@ struct CatalogFile::Update {
   std::set<Digest> found_digests;
   std::string directory_id;
   std::string stored_directory_id;
+  std::set<std::string> unstored_digests;
   bool needs_reload = false;  // The directory has been replaced.
   std::set<std::string> retained_digests;
   std::set<Digest> checked_digests;
@@ -226,10 +231,16 @@ bool CatalogFile::AcceptLeader(const CatalogState& leader_state, std::function<v
   return is_id_stored;
 }
 
-bool CatalogFile::MayDeleteBlob(const Digest& digest) const {
+bool CatalogFile::MayDeleteBlob(const Digest& digest, bool is_released) const {
   return has_accepted_leader_ && stored_state_.id() == state_.id() &&
          stored_state_.rollback_time_ms() == state_.rollback_time_ms() &&
-         !retained_digests_.contains(digest.ToHex());
+         (is_released || !retained_digests_.contains(digest.ToHex()));
+}
+
+void CatalogFile::RetainBlob(const Digest& digest) {
+  if (!retained_digests_.insert(digest.ToHex()).second) return;
+  unstored_digests_.insert(digest.ToHex());
+  StartUpdate();
 }
 
 bool CatalogFile::IsAdoptedBlob(const Digest& digest) const {
@@ -279,9 +290,9 @@ void CatalogFile::RunTick() {
 
 void CatalogFile::StartUpdate() {
   if (!has_accepted_leader_ || std::exchange(is_updating_, true)) return;
-  const auto update = std::make_shared<Update>(Update{state_, stored_state_, has_file_,
-                                                      std::exchange(found_digests_, {}),
-                                                      directory_id_, stored_directory_id_});
+  const auto update = std::make_shared<Update>(
+      Update{state_, stored_state_, has_file_, std::exchange(found_digests_, {}), directory_id_,
+             stored_directory_id_, std::exchange(unstored_digests_, {})});
   RunInBackground(
       executor_, loop_,
       [update, &disk = disk_, &blob_disk = blob_disk_] { update->Run(disk, blob_disk); },
@@ -290,23 +301,25 @@ void CatalogFile::StartUpdate() {
         retained_digests_.insert(update->retained_digests.begin(), update->retained_digests.end());
         if (!update->checked_digests.empty()) checked_digests_ = update->checked_digests;
         if (!error) return FinishUpdate(*update);
+        unstored_digests_.merge(update->unstored_digests);
         LogErrorOnce(fmt::format("cannot store the state of the catalog: {}", error->what()));
       }));
 }
 
 void CatalogFile::FinishUpdate(Update& update) {
   if (update.needs_reload) return LoadFiles();
-  if (!update.retained_digests.empty()) {
+  if (!update.retained_digests.empty() && update.unstored_digests.empty()) {
     spdlog::warn(
-        "{} blobs may belong to versions that the catalog has lost, and are never deleted. To free "
-        "their space, delete {}/{} and restart this node",
+        "{} blobs may belong to versions that the catalog has lost, and are kept unless it "
+        "deletes them. To free their space, stop all nodes and delete {}/{} on each",
         update.retained_digests.size(), directory_, kRetainedBlobsFileName);
   }
   has_file_ = true;
   stored_state_ = std::move(update.state);
   stored_directory_id_ = update.directory_id;
   if (on_stored_) std::exchange(on_stored_, {})();
-  if (stored_state_.SerializeAsString() != state_.SerializeAsString()) StartUpdate();
+  if (stored_state_.SerializeAsString() != state_.SerializeAsString() || !unstored_digests_.empty())
+    StartUpdate();
 }
 
 void CatalogFile::LogErrorOnce(const std::string& message) {

@@ -1,6 +1,7 @@
 // A node's CatalogBinding, in checksummed files of its data directory. `catalog` holds the
 // newest known state of the catalog. `retained_blobs` lists the blobs that no leader can tell from
-// garbage: those that were written beside another file, or before the catalog lost writes.
+// garbage: those that were written beside another file, or before the catalog lost writes,
+// and the copies that were made of those.
 // `adopted_blobs` lists those of a release before 0.5.0.
 #pragma once
 
@@ -24,7 +25,8 @@ class CatalogFile final : public CatalogBinding {
   bool AcceptsAnyCatalog() const override { return accepts_any_catalog_; }
   bool AcceptLeader(const proto::link::CatalogState& leader_state,
                     std::function<void()> on_stored) override;
-  bool MayDeleteBlob(const Digest& digest) const override;
+  bool MayDeleteBlob(const Digest& digest, bool is_released) const override;
+  void RetainBlob(const Digest& digest) override;
   bool IsAdoptedBlob(const Digest& digest) const override;
   bool AcceptFoundBlobs(const std::set<Digest>& digests) override;
   std::string GetBlobOwner() const override;
@@ -47,6 +49,7 @@ class CatalogFile final : public CatalogBinding {
   proto::link::CatalogState state_;
   proto::link::CatalogState stored_state_;  // What a restart would load.
   std::set<std::string> retained_digests_;
+  std::set<std::string> unstored_digests_;  // Those of them that the next update adds to the file.
   std::set<std::string> adopted_digests_;
   // New for each volume and each catalog that it joins, so another one shows another volume.
   std::string directory_id_;

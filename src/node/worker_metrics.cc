@@ -12,9 +12,10 @@ namespace dsgd {
 namespace {
 
 // In the order of Channel.
-constexpr std::array kChannelNames = {
-    "heartbeat", "heartbeat_reply", "to_coordinator", "from_coordinator", "training", "progress",
-    "repair",    "ingest",          "blobs",          "supervisor"};
+constexpr std::array kChannelNames = {"heartbeat",        "heartbeat_reply", "to_coordinator",
+                                      "from_coordinator", "training",        "progress",
+                                      "repair",           "ingest",          "blobs",
+                                      "supervisor",       "stored_segments"};
 static_assert(kChannelNames.size() == static_cast<size_t>(Channel::kFirstSubflow));
 
 // Runs on the event loop.

@@ -28,8 +28,11 @@ class CatalogBinding {
   virtual bool AcceptLeader(const proto::link::CatalogState& leader_state,
                             std::function<void()> on_stored) = 0;
 
-  // False if the blob may belong to a version that the leader's catalog does not know.
-  virtual bool MayDeleteBlob(const Digest& digest) const = 0;
+  // False if the blob may belong to a version that the leader's catalog does not know, unless the
+  // leader has been told so and answers that the copy `is_released`.
+  virtual bool MayDeleteBlob(const Digest& digest, bool is_released) const = 0;
+  // Makes MayDeleteBlob false, also after a restart. It is for a new copy of a retained blob.
+  virtual void RetainBlob(const Digest& digest) = 0;
   // Whether a release before 0.5.0 wrote the blob. It stored no state that could show a catalog to
   // be outdated, so only a leader that has had a reference to the blob may delete it.
   virtual bool IsAdoptedBlob(const Digest& digest) const = 0;

@@ -61,8 +61,11 @@ class CoordinatorLink {
   bool IsCoordinatorAbsent() const;
 
   // Whether an order to delete the blob may be applied; see CatalogBinding.
-  bool MayDeleteBlob(const Digest& digest) const {
-    return catalog_ == nullptr || catalog_->MayDeleteBlob(digest);
+  bool MayDeleteBlob(const Digest& digest, bool is_released = false) const {
+    return catalog_ == nullptr || catalog_->MayDeleteBlob(digest, is_released);
+  }
+  void RetainBlob(const Digest& digest) {
+    if (catalog_ != nullptr) catalog_->RetainBlob(digest);
   }
   bool IsAdoptedBlob(const Digest& digest) const {
     return catalog_ != nullptr && catalog_->IsAdoptedBlob(digest);

@@ -8,6 +8,7 @@
 #include "base/proto.h"
 #include "worker/read_monitor.h"
 #include "worker/run/worker_run.h"
+#include "worker/store/segment_copier.h"
 
 namespace dsgd {
 namespace {
@@ -36,8 +37,6 @@ class Worker::State {
                                            [this](const Packet& packet) {
                                              HandleInput([&] { ReceiveCommand(packet); });
                                            }});
-    context_.link.SetHandler(Topic::kSegments,
-                             {[] {}, [this](const Packet& packet) { RetainDatasets(packet); }});
     for (const Channel channel : kPeerChannels) {
       context_.network.SetReceiver(channel, [this](const Address&, Packet packet) {
         HandleInput([&] {
@@ -51,7 +50,6 @@ class Worker::State {
 
   ~State() {
     context_.link.SetHandler(Topic::kJob, {});
-    context_.link.SetHandler(Topic::kSegments, {});
     for (const Channel channel : kPeerChannels) context_.network.SetReceiver(channel, {});
   }
 
@@ -99,14 +97,6 @@ class Worker::State {
       run_.reset();
       early_batches_.clear();
     }));
-  }
-
-  void RetainDatasets(const Packet& packet) {
-    if (packet.attachments.empty()) throw Error(ErrorCode::kCorruption, "missing dataset list");
-    const auto datasets = ParseProto<proto::job::RetainedDatasets>(packet.attachments[0].AsText());
-    context_.segments.RetainDatasets(
-        {datasets.ids().begin(), datasets.ids().end()},
-        {datasets.suspended_ids().begin(), datasets.suspended_ids().end()});
   }
 
   void ReceiveCommand(const Packet& packet) {
@@ -157,6 +147,7 @@ class Worker::State {
   const WorkerContext context_;
   MeteredExecutor executor_;
   MeteredNetwork network_;
+  SegmentCopier segment_copier_{context_.loop, context_.network, context_.link, context_.segments};
   std::pair<uint64_t, uint64_t> run_order_;  // Of the newest run that was started or released.
   std::unique_ptr<WorkerRun> run_;
   std::deque<PeerBatch> early_batches_;  // Of runs whose start is still on its way.

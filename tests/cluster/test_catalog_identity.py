@@ -7,6 +7,7 @@ import tarfile
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import xxhash
 from support.catalog_cluster import JOB
 from support.local_cluster import REPOSITORY, wait_until
 
@@ -185,34 +186,30 @@ def test_a_restore_advances_the_numbers_of_an_upgraded_old_backup(create_cluster
     assert job["version"] > lost_job["version"] and job["job_id"] > lost_job["job_id"]
 
 
-def test_an_upgraded_worker_with_unknown_shards_keeps_draining(create_cluster, tmp_path):
-    def get_state():
+def drain_worker(cluster, name):
+    def is_drained():
         nodes = cluster.get_status()["nodes"]
-        return next(node["state"] for node in nodes if node["name"] == "worker-0")
+        return {node["name"]: node["state"] for node in nodes}[name] == "drained"
 
-    def is_drained_or_blocked():
-        return get_state() == "drained" or "adopted_blobs" in str(cluster.get_status()["warnings"])
+    cluster.run("cluster", "drain", name)
+    wait_until(is_drained)
 
+
+def count_other_holders(cluster, blob):
+    return sum(path.name == blob.name and path != blob for path in cluster.list_worker_blobs())
+
+
+def test_an_upgraded_worker_is_drained_once_its_unknown_shards_have_moved(create_cluster, tmp_path):
     cluster = create_cluster()
     first_blobs, _ = prepare_upgrade_with_old_backup(cluster, tmp_path)
+    blobs = set(cluster.get_data_directory("worker-0").glob("blobs/*.blob"))
     cluster.worker_count = 4
     with cluster:
-        cluster.run("cluster", "drain", "worker-0")
-        wait_until(is_drained_or_blocked)
-        assert get_state() == "draining"
+        drain_worker(cluster, "worker-0")
+        assert all(count_other_holders(cluster, blob) >= 3 for blob in blobs)
 
-        # The deletion of shards that the catalog knows does not block the drain.
-        cluster.run("cluster", "drain", "worker-0", "--undo")
-        cluster.kill("worker-0")
-        worker_directory = cluster.get_data_directory("worker-0")
-        for path in set(worker_directory.glob("blobs/*.blob")) - first_blobs:
-            path.unlink()
-        cluster.start_nodes("worker-0")
-        cluster.wait_until_live("worker-0")
-        cluster.run("cluster", "drain", "worker-0")
         cluster.run("model", "delete", "m", "--all")
         wait_until(lambda: first_blobs.isdisjoint(cluster.list_worker_blobs()), "the deletion")
-        wait_until(lambda: get_state() == "drained")
 
 
 def test_a_late_volume_shows_that_a_backup_is_old(create_cluster, tmp_path):
@@ -275,8 +272,10 @@ def test_shards_that_are_merged_into_a_stopped_node_are_kept(create_cluster, pat
             other.kill("worker-0")
         assert other.list_worker_blobs() == {target / path.name for path in source.glob("*.blob")}
 
-        (target.parent / "retained_blobs").unlink()
-        other.start_nodes("worker-0")
+        other.close()
+        for path in other.directory.glob("*/retained_blobs"):
+            path.unlink()
+        other.start()
         wait_until(lambda: not list(target.iterdir()), "the deletion of shards and markers")
 
 
@@ -296,12 +295,8 @@ def test_a_restored_backup_repeats_no_job_and_abandons_no_shard(create_cluster, 
         assert "lost writes" in cluster.run("job", "wait", old_job_id, expected_exit_code=1).stderr
         assert json.loads((tmp_path / "root/latest.json").read_text())["digest"] == digest
         newest_blob = max(cluster.list_worker_blobs(), key=lambda path: path.stat().st_mtime)
-        name = newest_blob.parents[1].name
-        cluster.run("cluster", "drain", name)
-        wait_until(lambda: "retained_blobs" in str(cluster.get_status()["warnings"]), timeout=60)
-        assert {node["name"]: node["state"] for node in cluster.get_status()["nodes"]}[
-            name
-        ] == "draining"
+        drain_worker(cluster, newest_blob.parents[1].name)
+        assert count_other_holders(cluster, newest_blob) == 3
 
 
 def test_a_restored_backup_does_not_run_a_cancelled_job(create_cluster, tmp_path):
@@ -389,7 +384,7 @@ def test_cluster_start_creates_a_catalog_only_in_a_new_directory(start_cluster):
 
 
 @pytest.mark.parametrize("is_missing", [False, True], ids=["damaged", "missing"])
-def test_a_node_without_a_valid_catalog_file_joins_and_keeps_its_shards(create_cluster, is_missing):
+def test_a_node_without_a_valid_catalog_file_keeps_only_unknown_shards(create_cluster, is_missing):
     cluster = create_cluster()
     with cluster:
         cluster.run_job(1)
@@ -397,11 +392,14 @@ def test_a_node_without_a_valid_catalog_file_joins_and_keeps_its_shards(create_c
     path.write_text(path.read_text().replace('"catalog_id":"', '"catalog_id":"0'))
     if is_missing:
         path.unlink()
-    blobs = set(path.parent.glob("blobs/*.blob"))
+    known_blobs = cluster.list_worker_blobs()
+    unknown_blob = path.parent / f"blobs/{xxhash.xxh3_128_hexdigest(b'shard')}.blob"
+    unknown_blob.write_bytes(b"shard")
     with cluster:
         cluster.run("model", "delete", "m", "--version", 1)
+        wait_until(lambda: known_blobs.isdisjoint(cluster.list_worker_blobs()), "the deletion")
         cluster.wait_for_garbage_collection()
-        wait_until(lambda: cluster.list_worker_blobs() == blobs, "worker-1 to delete its shards")
+        assert unknown_blob.exists()
 
 
 @pytest.mark.parametrize("archive_name", ["format-1", "format-2", "format-3", "format-4"])

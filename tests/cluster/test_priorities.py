@@ -61,6 +61,75 @@ def test_a_suspended_job_keeps_its_bits_through_a_changed_input_and_a_restart(
     assert [entry["attempt"] for entry in ledger] == [1] * epoch + [2] * (200 - epoch)
 
 
+@pytest.mark.parametrize("is_drained", [False, True], ids=["sigterm", "drain"])
+def test_a_suspended_job_survives_the_planned_replacement_of_its_workers(
+    create_cluster, tmp_path, is_drained
+):
+    def list_states():
+        nodes = cluster.get_status()["nodes"]
+        return {node["state"] for node in nodes if node["name"] in old_names}
+
+    def list_segments(names):
+        directories = map(cluster.get_data_directory, names)
+        return [path.name for entry in directories for path in entry.glob("segments/*.segment")]
+
+    create_genre_log(4000, 1000, 100_000, 6).to_parquet(tmp_path / "log", index=False)
+    arguments = (tmp_path / "log", "--objective=plays", "--rank=32", "--epochs=200")
+    arguments += ("--grid-size=6",)
+    expected = run_dsgd_json("train", *arguments, "--output", tmp_path / "model")
+    with create_cluster(meta_count=1, worker_count=6) as cluster:
+        old_names, new_names = cluster.list_nodes("worker")[:3], cluster.list_nodes("worker")[3:]
+        for name in new_names:
+            cluster.run("cluster", "drain", name)
+        job = cluster.run_json("submit", *arguments, "--model=sweep")
+        wait_until(lambda: len(list_segments(old_names)) == 9, "three copies of three segments")
+        segments = list_segments(old_names)
+        blocker = suspend_job(cluster, job)
+        (tmp_path / "log").unlink()
+
+        for name in new_names:
+            cluster.run("cluster", "drain", name, "--undo")
+        for name in old_names:
+            if is_drained:
+                cluster.run("cluster", "drain", name)
+            else:
+                cluster.processes[name].terminate()
+        wait_until(lambda: list_states() == {"drained" if is_drained else "dead"})
+        assert all(list_segments(new_names).count(segment) == 3 for segment in segments)
+        cluster.kill(*old_names, wipe=True)
+        cluster.run("job", "cancel", blocker["job_id"])
+        assert cluster.run_json("job", "wait", job["job_id"])["digest"] == expected["digest"]
+
+
+def test_a_suspended_job_resumes_after_its_warm_start_was_restored(create_cluster, tmp_path):
+    def list_shards():
+        manifest = json.loads(cluster.request("meta-0", "/v1/models/m/versions/1")[1])
+        return [shard["digest"] for shard in manifest["shards"]]
+
+    create_genre_log(4000, 1000, 100_000, 6).to_parquet(tmp_path / "log", index=False)
+    arguments = (tmp_path / "log", "--objective=plays", "--rank=32", "--grid-size=6", "--model=m")
+    with create_cluster(meta_count=1, worker_count=3) as cluster:
+        cluster.run("submit", *arguments, "--epochs=2", "--publish", tmp_path / "m", "--wait")
+        shards = list_shards()
+        old_segments = set(cluster.directory.glob("*/segments/*.segment"))
+        job = cluster.run_json("submit", *arguments, "--epochs=200", "--warm-start=m@1")
+        wait_until(
+            lambda: len(set(cluster.directory.glob("*/segments/*.segment")) - old_segments) == 9
+        )
+        blocker = suspend_job(cluster, job)
+        (tmp_path / "log").unlink()
+
+        cluster.close()
+        for shard in shards:
+            for path in cluster.directory.glob(f"*/blobs/{shard}.blob"):
+                path.unlink()
+        cluster.start()
+        cluster.run("model", "export", "m@1", "--output", tmp_path / "export")
+        assert list_shards() != shards
+        cluster.run("job", "cancel", blocker["job_id"])
+        assert cluster.run_json("job", "wait", job["job_id"])["state"] == "committed"
+
+
 def test_the_status_shows_each_position(start_cluster):
     cluster = start_cluster()
     suspended = cluster.run_json("submit", *ENDLESS_JOB, "--model", "sweep")

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <ranges>
 
+#include "base/digest_list.h"
 #include "coordinator/catalog/catalog_identity.h"
 #include "coordinator/records/request_fields.h"
 #include "coordinator/records/stored_record.h"
@@ -23,6 +24,8 @@ constexpr size_t kMaxDeletedBlobsPerTurn = 4096;
 constexpr size_t kMaxLeaseCount = 100'000;
 constexpr const char* kVersionSummaryPrefix = "catalog/version_summaries/";
 constexpr const char* kDeletionPrefix = "catalog/deletions/";
+// The blobs of deleted versions that precede a loss of writes. A node that is down may retain them.
+constexpr const char* kReleasedBlobPrefix = "catalog/released_blobs/";
 constexpr const char* kLeasePrefix = "catalog/leases/";
 
 std::string GetVersionKey(const std::string& model, uint64_t number) {
@@ -60,6 +63,13 @@ std::string GetLeaseKey(const std::string& model, uint64_t number, const std::st
 
 MetaWrite EncodeSummary(const ModelVersion& version) {
   return {GetVersionSummaryKey(version.model, version.number), EncodeRecord(version.ToSummary())};
+}
+
+MetaWrite EncodeReleasedBlobs(const VersionId& version, const std::vector<Digest>& digests) {
+  Json blobs = Json::array();
+  for (const Digest& digest : digests) blobs.push_back(digest.ToHex());
+  return {fmt::format("{}{}/{:020}", kReleasedBlobPrefix, version.first, version.second),
+          EncodeRecord({{"blobs", std::move(blobs)}})};
 }
 
 MetaWrite EncodeManifest(const ModelVersion& version) {
@@ -117,6 +127,9 @@ VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory&
     }
   }
   LoadRecords(snapshot, kDeletionPrefix, [this](const Json& record) { LoadDeletions(record); });
+  LoadRecords(snapshot, kReleasedBlobPrefix, [this](const Json& record) {
+    blobs_.ReleaseRetainedBlobs(ParseDigests(record.at("blobs").get<std::vector<std::string>>()));
+  });
   LoadRecords(snapshot, kLeasePrefix, [this](const Json& record) {
     const VersionId version(record.at("model").get<std::string>(),
                             record.at("version").get<uint64_t>());
@@ -358,7 +371,8 @@ const ModelVersion& VersionCatalog::LeaseVersion(const std::string& model,
   return version;
 }
 
-std::set<std::string> VersionCatalog::ListDatasetIds() const {
+std::optional<std::set<std::string>> VersionCatalog::ListDatasetIds() const {
+  if (!AreManifestsRead()) return std::nullopt;
   std::set<std::string> ids = candidates_.ListDatasetIds();
   for (const auto& [model, versions] : models_) {
     for (const uint64_t number : ListNumbers(model))
@@ -444,11 +458,7 @@ void VersionCatalog::RequireDescriptions(const std::string& model) const {
 }
 
 void VersionCatalog::ReadNextManifest() {
-  if (unread_versions_.empty()) {
-    settling_deferral_.reset();
-    if (on_manifests_read_) on_manifests_read_();
-    return;
-  }
+  if (unread_versions_.empty()) return settling_deferral_.reset();
   const VersionId version =
       *(requested_versions_.empty() ? unread_versions_ : requested_versions_).rbegin();
   const auto load_manifest = [this, version](const KeyValueMap& values) {
@@ -537,7 +547,12 @@ void VersionCatalog::DeleteExpiredRecords() {
     }
     writes.push_back({GetVersionSummaryKey(version.first, version.second)});
     writes.push_back({GetVersionKey(version.first, version.second)});
-    deleted_blob_count += deleted.ListBlobs().size();
+    const std::vector<Digest> digests = deleted.ListBlobs();
+    deleted_blob_count += digests.size();
+    if (version.second <= version_floor_) {
+      blobs_.ReleaseRetainedBlobs(digests);
+      writes.push_back(EncodeReleasedBlobs(version, digests));
+    }
     manifest_errors_.erase(version);
     models_.at(version.first).erase(version.second);
     return true;

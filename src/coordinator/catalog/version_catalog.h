@@ -72,10 +72,6 @@ class VersionCatalog {
   bool RequestManifest(const std::string& model, uint64_t number) const;
   bool AreManifestsRead() const { return unread_versions_.empty(); }
   size_t CountUnreadManifests() const { return unread_versions_.size(); }
-  // `callback` runs when AreManifestsRead becomes true.
-  void SetOnManifestsRead(std::function<void()> callback) {
-    on_manifests_read_ = std::move(callback);
-  }
   // Makes the nodes report the version's blobs ahead of their inventories.
   void LocateBlobs(const ModelVersion& version);
 
@@ -118,9 +114,9 @@ class VersionCatalog {
   const ModelVersion& LeaseVersion(const std::string& model, std::optional<uint64_t> number,
                                    const std::string& lease_id);
 
-  // Returns the dataset_id of each candidate, and of each version that is not retired. It needs
-  // AreManifestsRead.
-  std::set<std::string> ListDatasetIds() const;
+  // Returns the dataset_id of each candidate, and of each version that is not retired. It returns
+  // nothing until AreManifestsRead.
+  std::optional<std::set<std::string>> ListDatasetIds() const;
 
   // It includes the retired ones. A version whose manifest is unread has no shards.
   std::vector<const ModelVersion*> ListAllVersions() const;
@@ -173,7 +169,6 @@ class VersionCatalog {
   mutable std::set<VersionId> requested_versions_;  // Those of them that are read first.
   std::map<VersionId, Error> manifest_errors_;
   std::vector<MetaWrite> missing_summaries_;
-  std::function<void()> on_manifests_read_;
   ReleaseHandle settling_deferral_;
   std::map<VersionId, ReleaseHandle> location_queries_;  // Until the blob directory has settled.
   CallbackScope scope_;

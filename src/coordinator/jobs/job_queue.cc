@@ -201,12 +201,14 @@ Json JobQueue::ListJobs() const {
   return list;
 }
 
-std::set<std::string> JobQueue::ListSuspendedDatasetIds() const {
-  std::set<std::string> ids;
+DatasetCopyCounts JobQueue::ListSuspendedDatasets() const {
+  DatasetCopyCounts datasets;
   for (const Job& job : std::views::values(queue_)) {
-    if (job.suspended_state) ids.insert(job.suspended_state->dataset().id());
+    if (job.suspended_dataset_id.empty()) continue;
+    uint32_t& copy_count = datasets[job.suspended_dataset_id];
+    copy_count = std::max<uint32_t>(copy_count, job.request.replica_count);
   }
-  return ids;
+  return datasets;
 }
 
 JobQueue::Job& JobQueue::AddJob(QueuedJob record) {
@@ -234,6 +236,7 @@ void JobQueue::KeepSuspendedState(Job& job, RunState state) const {
                       std::back_inserter(blobs));
   }
   job.checkpoint_reference = context_.blobs.AddCheckpointReference(std::move(blobs));
+  job.suspended_dataset_id = state.dataset().id();
   job.suspended_state = std::move(state);
 }
 
@@ -540,6 +543,7 @@ void JobQueue::RunTick() {
   EnforceDeadlines();
   SkipLostTrainedPairs();
   if (run_) run_->SetVersionShards(sources_.RequestShards(*running_job_));
+  if (run_ && run_->IsTraining()) running_job_->suspended_dataset_id.clear();
   ScheduleJobs();
   context_.loop.PostAfter(kJobTickInterval, scope_.Bind([this] { RunTick(); }));
 }

@@ -12,6 +12,7 @@
 
 #include "base/json.h"
 #include "coordinator/catalog/job_history.h"
+#include "coordinator/catalog/segment_repair.h"
 #include "coordinator/catalog/version_catalog.h"
 #include "coordinator/jobs/job_run.h"
 #include "coordinator/jobs/job_sources.h"
@@ -62,8 +63,8 @@ class JobQueue {
   const JobHistory& GetHistory() const { return history_; }
   // Returns null if no job is running.
   const JobRun* GetRun() const { return run_.get(); }
-  // Returns the ids of the stored segments from which suspended jobs resume.
-  std::set<std::string> ListSuspendedDatasetIds() const;
+  // Returns the stored segments from which suspended jobs resume, until those jobs train again.
+  DatasetCopyCounts ListSuspendedDatasets() const;
 
  private:
   struct ShardWait {
@@ -76,6 +77,7 @@ class JobQueue {
     // Both are set from a suspension until the next run exists.
     std::optional<RunState> suspended_state;
     ReleaseHandle checkpoint_reference;
+    std::string suspended_dataset_id;  // From a suspension until the job trains again.
   };
 
   Job& AddJob(QueuedJob record);

@@ -107,15 +107,20 @@ std::vector<SegmentManifest> ScanSegmentFiles(Disk& disk, const std::string& rel
   return manifests;
 }
 
+Buffer ReadSegmentPart(Disk& disk, const SegmentManifest& manifest, int part_index) {
+  const std::string file_name = GetPartFileName(GetName(manifest), part_index);
+  Buffer content = disk.ReadFile(file_name);
+  VerifyDigest(content.AsText(), manifest.parts(part_index).digest(), file_name);
+  return content;
+}
+
 std::vector<Buffer> ReadSegmentFiles(Disk& disk, const SegmentManifest& manifest,
                                      Executor& executor) {
   std::vector<std::vector<Buffer>> parts(manifest.parts_size());
   RunParallelFor(executor, parts.size(), [&](size_t index) {
-    const SegmentPart& part = manifest.parts(static_cast<int>(index));
-    const std::string file_name = GetPartFileName(GetName(manifest), static_cast<int>(index));
-    const Buffer content = disk.ReadFile(file_name);
-    VerifyDigest(content.AsText(), part.digest(), file_name);
-    parts[index] = SplitBuffers(content, part.buffer_sizes());
+    const auto part_index = static_cast<int>(index);
+    parts[index] = SplitBuffers(ReadSegmentPart(disk, manifest, part_index),
+                                manifest.parts(part_index).buffer_sizes());
   });
   std::vector<Buffer> buffers;
   for (std::vector<Buffer>& part : parts) std::ranges::move(part, std::back_inserter(buffers));

@@ -34,6 +34,7 @@ Buffer EncodeSegmentManifest(const SegmentManifest& manifest);
 // Returns the manifests that `release` wrote and whose parts exist. Deletes all other files.
 std::vector<SegmentManifest> ScanSegmentFiles(Disk& disk, const std::string& release);
 
+Buffer ReadSegmentPart(Disk& disk, const SegmentManifest& manifest, int part_index);
 std::vector<Buffer> ReadSegmentFiles(Disk& disk, const SegmentManifest& manifest,
                                      Executor& executor);
 void RemoveSegmentFiles(Disk& disk, const std::string& name);

@@ -41,7 +41,7 @@ std::vector<proto::job::StoredDataset> SegmentStore::ListDatasets(const std::str
   std::vector<proto::job::StoredDataset> datasets;
   for (const auto& [name, entry] : entries_) {
     const proto::job::Dataset& dataset = entry->manifest.dataset();
-    if (entry->IsSnapshot() || dataset.key() != key || entry->overdue_read_count > 0) continue;
+    if (entry->IsSnapshot() || dataset.key() != key || !entry->IsLoadable()) continue;
     if (datasets.empty() || datasets.back().dataset().id() != dataset.id()) {
       *datasets.emplace_back().mutable_dataset() = dataset;
     }
@@ -53,7 +53,7 @@ std::vector<proto::job::StoredDataset> SegmentStore::ListDatasets(const std::str
 bool SegmentStore::HasSegment(const std::string& dataset_id, uint32_t segment) {
   ForgetEvictedEntries();
   const auto entry = entries_.find(GetSegmentName(dataset_id, segment));
-  return entry != entries_.end() && entry->second->overdue_read_count == 0;
+  return entry != entries_.end() && entry->second->IsLoadable();
 }
 
 bool SegmentStore::IsDurable(const std::string& dataset_id, uint32_t segment) {
@@ -65,6 +65,7 @@ void SegmentStore::StoreSegment(const proto::job::Dataset& dataset,
                                 const proto::job::StoredSegment& segment, const SegmentData& data) {
   ForgetEvictedEntries();
   const std::string name = GetSegmentName(dataset.id(), segment.segment());
+  CancelCopy(name);
   if (options_.limit_bytes == 0 || entries_.contains(name)) return;
   DropEntries([&](const Entry& other) {
     return other.manifest.dataset().key() == dataset.key() &&
@@ -228,9 +229,76 @@ void SegmentStore::DropReplacedSnapshots() {
   });
 }
 
+std::vector<proto::job::SegmentId> SegmentStore::ListDurableSuspendedSegments() {
+  ForgetEvictedEntries();
+  std::vector<proto::job::SegmentId> ids;
+  for (const auto& [name, entry] : entries_) {
+    if (!IsOfSuspendedJob(*entry) || entry->is_copying || !entry->buffers.empty()) continue;
+    ids.emplace_back().set_dataset_id(entry->manifest.dataset().id());
+    ids.back().set_segment(entry->manifest.segment().segment());
+  }
+  return ids;
+}
+
+void SegmentStore::ReadPart(const std::string& name, int part_index, const PartCallback& on_read) {
+  ForgetEvictedEntries();
+  const EntryPointer entry = entries_.contains(name) ? entries_.at(name) : nullptr;
+  if (!entry || entry->is_copying || !entry->buffers.empty() || part_index < 0 ||
+      part_index >= entry->manifest.parts_size())
+    return on_read({}, std::nullopt);
+  const auto part = std::make_shared<std::optional<Buffer>>();
+  RunInBackground(
+      executor_, loop_,
+      [&cache = disk_.GetCache(), manifest = entry->manifest, part_index, part] {
+        *part = ReadSegmentPart(cache, manifest, part_index);
+      },
+      scope_.Bind([this, name, entry, part, on_read](const std::optional<Error>& error) {
+        if (error && IsCurrent(name, entry)) {
+          spdlog::warn("cannot read the stored segment {}: {}", name, error->what());
+          DropEntry(name);
+          Advance();
+        }
+        on_read(entry->manifest, std::move(*part));
+      }));
+}
+
+void SegmentStore::StartCopy(SegmentManifest manifest, Buffer first_part) {
+  ForgetEvictedEntries();
+  const std::string name = GetSegmentName(manifest.dataset().id(), manifest.segment().segment());
+  if (options_.limit_bytes == 0 || entries_.contains(name) ||
+      !suspended_ids_.contains(manifest.dataset().id()))
+    return;
+  manifest.mutable_segment()->set_was_owned(false);
+  entries_[name] = std::make_shared<Entry>(Entry{.manifest = manifest,
+                                                 .byte_count = CountSegmentBytes(manifest),
+                                                 .used_at_ms = loop_.GetUnixMilliseconds(),
+                                                 .is_copying = true});
+  AddCopiedPart(name, std::move(first_part));
+}
+
+bool SegmentStore::IsCopying(const std::string& name) const {
+  return entries_.contains(name) && entries_.at(name)->is_copying;
+}
+
+std::optional<int> SegmentStore::FindAwaitedPart(const std::string& name) const {
+  if (!IsCopying(name) || !entries_.at(name)->buffers.empty()) return std::nullopt;
+  return entries_.at(name)->written_part_count;
+}
+
+void SegmentStore::AddCopiedPart(const std::string& name, Buffer part) {
+  entries_.at(name)->buffers = {std::move(part)};
+  Advance();
+}
+
+void SegmentStore::CancelCopy(const std::string& name) {
+  if (!IsCopying(name)) return;
+  DropEntry(name);
+  Advance();
+}
+
 void SegmentStore::CancelWrites(const std::string& kept_dataset_id) {
   DropEntries([&](const Entry& entry) {
-    return !entry.buffers.empty() && !entry.IsSnapshot() &&
+    return !entry.buffers.empty() && !entry.IsSnapshot() && !entry.is_copying &&
            entry.manifest.dataset().id() != kept_dataset_id;
   });
   Advance();
@@ -285,7 +353,7 @@ void SegmentStore::FindUnknownFiles() {
     return !entries_.contains(name) && !pending_removals_.contains(name);
   };
   const auto is_unfinished = [](const auto& item) {
-    return item.second->is_admitted && !item.second->buffers.empty();
+    return item.second->is_admitted && (!item.second->buffers.empty() || item.second->is_copying);
   };
   RunDiskTask([&cache = disk_.GetCache(), files] { *files = cache.ListFiles(); },
               [=, this](bool /*has_succeeded*/) {
@@ -322,19 +390,22 @@ void SegmentStore::Advance() {
           if (!has_succeeded) pending_removals_.insert(names.begin(), names.end());
         });
   }
-  // An unfinished entry goes first, then a snapshot, and then a segment that this worker owns.
+  // A copy goes first, since its source may be about to exit. Then come an unfinished entry, a
+  // snapshot, and a segment that this worker owns.
   const auto next = std::ranges::max_element(entries_, {}, [](const auto& item) {
     const Entry& entry = *item.second;
-    return std::tuple(!entry.buffers.empty(), entry.is_admitted, entry.IsSnapshot(),
-                      entry.manifest.segment().was_owned());
+    return std::tuple(!entry.buffers.empty(), entry.is_copying, entry.is_admitted,
+                      entry.IsSnapshot(), entry.manifest.segment().was_owned());
   });
-  if (!write_pause_.expired() || next == entries_.end()) return;
+  if (next == entries_.end()) return;
+  const bool is_copy = next->second->is_copying && !next->second->buffers.empty();
+  if (!write_pause_.expired() && !is_copy) return;
   if (next->second->buffers.empty()) return PrefetchNewestSnapshot();
   if (!next->second->is_admitted) {
     MeasureFreeSpace([this, name = next->first](uint64_t free_bytes) {
       if (entries_.contains(name) && !entries_.at(name)->is_admitted) AdmitEntry(name, free_bytes);
     });
-  } else if (disk_.IsPrimaryWriting()) {
+  } else if (disk_.IsPrimaryWriting() && !is_copy) {
     is_busy_ = true;
     loop_.PostAfter(kYieldInterval, scope_.Bind([this] {
       is_busy_ = false;
@@ -381,7 +452,8 @@ void SegmentStore::AdmitEntry(const std::string& name, uint64_t free_bytes) {
   const std::string& dataset_id = entry->manifest.dataset().id();
   uint64_t dataset_bytes = entry->byte_count;
   for (const auto& [other_name, other] : entries_) {
-    if (other->is_admitted && other->manifest.dataset().id() == dataset_id) {
+    if (other->is_admitted &&
+        (other->manifest.dataset().id() == dataset_id || IsOfSuspendedJob(*other))) {
       dataset_bytes += other->byte_count;
     }
   }
@@ -410,13 +482,16 @@ void SegmentStore::WriteNextFile(const std::string& name, const EntryPointer& en
         [this, name, entry](bool has_succeeded) {
           if (!IsCurrent(name, entry)) return;
           if (!has_succeeded) return DropEntry(name);
+          entry->is_copying = false;
           ReleaseInBackground(executor_, std::exchange(entry->buffers, {}));
           DropReplacedSnapshots();
         });
   }
-  const auto buffers =
-      std::span(entry->buffers)
-          .subspan(entry->written_buffer_count, entry->manifest.parts(index).buffer_sizes_size());
+  const auto buffers = entry->is_copying
+                           ? std::span(entry->buffers)
+                           : std::span(entry->buffers)
+                                 .subspan(entry->written_buffer_count,
+                                          entry->manifest.parts(index).buffer_sizes_size());
   const auto digest = std::make_shared<Digest>();
   RunDiskTask(
       [&disk = disk_, file_name = GetPartFileName(name, index), digest,
@@ -429,6 +504,11 @@ void SegmentStore::WriteNextFile(const std::string& name, const EntryPointer& en
         if (!IsCurrent(name, entry)) return;
         if (!has_succeeded) return DropEntry(name);
         SegmentPart& part = *entry->manifest.mutable_parts(entry->written_part_count++);
+        if (entry->is_copying) {
+          if (part.digest() != digest->ToHex()) return DropEntry(name);
+          // The last part stays, since Advance writes the manifest of an entry that has buffers.
+          if (entry->written_part_count < entry->manifest.parts_size()) entry->buffers.clear();
+        }
         part.set_digest(digest->ToHex());
         entry->written_buffer_count += part.buffer_sizes_size();
       });
@@ -437,6 +517,10 @@ void SegmentStore::WriteNextFile(const std::string& name, const EntryPointer& en
 bool SegmentStore::IsCurrent(const std::string& name, const EntryPointer& entry) const {
   const auto current = entries_.find(name);
   return current != entries_.end() && current->second == entry;
+}
+
+bool SegmentStore::IsOfSuspendedJob(const Entry& entry) const {
+  return !entry.IsSnapshot() && suspended_ids_.contains(entry.manifest.dataset().id());
 }
 
 uint64_t SegmentStore::CountAdmittedBytes() const {
@@ -449,28 +533,31 @@ uint64_t SegmentStore::CountAdmittedBytes() const {
 size_t SegmentStore::CountDatasets(bool has_snapshots) const {
   std::set<std::string> ids;
   for (const auto& [name, entry] : entries_) {
-    if (entry->IsSnapshot() == has_snapshots) ids.insert(entry->manifest.dataset().id());
+    if (entry->IsSnapshot() == has_snapshots && !IsOfSuspendedJob(*entry))
+      ids.insert(entry->manifest.dataset().id());
   }
   return ids.size();
 }
 
 bool SegmentStore::DropOldestDataset(const std::string& kept_dataset_id) {
   return DropOldestEntries(kept_dataset_id, /*are_snapshots=*/false) ||
-         DropOldestEntries(kept_dataset_id, /*are_snapshots=*/true);
+         DropOldestEntries(kept_dataset_id, /*are_snapshots=*/true) ||
+         (kept_dataset_id.empty() &&
+          DropOldestEntries("", /*are_snapshots=*/false, /*are_suspended=*/true));
 }
 
-bool SegmentStore::DropOldestEntries(const std::string& kept_dataset_id, bool are_snapshots) {
+bool SegmentStore::DropOldestEntries(const std::string& kept_dataset_id, bool are_snapshots,
+                                     bool are_suspended) {
   std::map<std::string, int64_t> use_times;
   for (const auto& [name, entry] : entries_) {
-    if (entry->IsSnapshot() != are_snapshots) continue;
+    if (entry->IsSnapshot() != are_snapshots || IsOfSuspendedJob(*entry) != are_suspended) continue;
     int64_t& time = use_times[entry->manifest.dataset().id()];
     time = std::max(time, entry->used_at_ms);
   }
   use_times.erase(kept_dataset_id);
   if (use_times.empty()) return false;
-  const auto oldest = std::ranges::min_element(use_times, {}, [this](const auto& item) {
-    return std::pair(suspended_ids_.contains(item.first), item.second);
-  });
+  const auto oldest =
+      std::ranges::min_element(use_times, {}, [](const auto& item) { return item.second; });
   DropEntries([&](const Entry& entry) {
     return entry.IsSnapshot() == are_snapshots && entry.manifest.dataset().id() == oldest->first;
   });

@@ -1,5 +1,5 @@
 // The segments and the snapshots of partitions on one worker's disk
-// (journal/design/storage-design.md). They are a cache: any failure only makes one unavailable.
+// (journal/design/storage-design.md). Any failure only makes one unavailable.
 #pragma once
 
 #include <cstdint>
@@ -69,8 +69,22 @@ class SegmentStore {
   RecordingPolicy& GetRecordingPolicy() { return recording_policy_; }
 
   // Deletes the segments and snapshots of all other datasets. A suspended job resumes from each of
-  // `suspended_ids` even if its input has changed, so those are not replaced, and are evicted last.
+  // `suspended_ids` even if its input has changed, so only a lack of disk space evicts those.
   void RetainDatasets(std::set<std::string> dataset_ids, std::set<std::string> suspended_ids = {});
+
+  // The methods of a SegmentCopier. `name` is that of GetSegmentName.
+  std::vector<proto::job::SegmentId> ListDurableSuspendedSegments();
+  // Calls `on_read` with the verified part of a durable segment, or with nothing.
+  using PartCallback = std::function<void(const SegmentManifest&, std::optional<Buffer>)>;
+  void ReadPart(const std::string& name, int part_index, const PartCallback& on_read);
+  // Starts a copy of another worker's segment with its first part, unless it is stored already.
+  void StartCopy(SegmentManifest manifest, Buffer first_part);
+  // It is false once the copy is durable, or has been dropped.
+  bool IsCopying(const std::string& name) const;
+  // Returns the index of the part that AddCopiedPart takes, or nothing while one is being written.
+  std::optional<int> FindAwaitedPart(const std::string& name) const;
+  void AddCopiedPart(const std::string& name, Buffer part);
+  void CancelCopy(const std::string& name);
 
   // Frees the memory of unwritten segments of other datasets, by dropping them.
   void CancelWrites(const std::string& kept_dataset_id = "");
@@ -83,12 +97,14 @@ class SegmentStore {
  private:
   struct Entry {
     bool IsSnapshot() const { return manifest.has_snapshot(); }
+    bool IsLoadable() const { return overdue_read_count == 0 && !is_copying; }
 
     SegmentManifest manifest;
     uint64_t byte_count = 0;
     int64_t used_at_ms = 0;
     std::vector<Buffer> buffers;  // Empty once the segment is durable.
     bool is_admitted = false;     // Its space is accounted for.
+    bool is_copying = false;      // `buffers` holds at most the next part.
     int written_part_count = 0;
     int prefetched_part_count = 0;
     size_t written_buffer_count = 0;
@@ -113,12 +129,14 @@ class SegmentStore {
   void AdmitEntry(const std::string& name, uint64_t free_bytes);
   void WriteNextFile(const std::string& name, const EntryPointer& entry);
   bool IsCurrent(const std::string& name, const EntryPointer& entry) const;
+  bool IsOfSuspendedJob(const Entry& entry) const;
   uint64_t CountAdmittedBytes() const;
   size_t CountDatasets(bool has_snapshots) const;
   // Drops the segments of the least recently used dataset other than `kept_dataset_id`, or else its
-  // snapshots. Returns false if there is none.
+  // snapshots, or, if that id is empty, a suspended job's segments. Returns false if there is none.
   bool DropOldestDataset(const std::string& kept_dataset_id);
-  bool DropOldestEntries(const std::string& kept_dataset_id, bool are_snapshots);
+  bool DropOldestEntries(const std::string& kept_dataset_id, bool are_snapshots,
+                         bool are_suspended = false);
   void DropEntries(const std::function<bool(const Entry&)>& should_drop);
   void DropEntry(const std::string& name);
   void ForgetEvictedEntries();

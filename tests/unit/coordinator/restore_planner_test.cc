@@ -165,7 +165,22 @@ TEST_F(RestorePlannerTest, TheKeyCoversWhatIngestReads) {
   EXPECT_NE(compute_key({.options = {.objective = Objective::kPlays}}), key);
   EXPECT_NE(compute_key({.options = {.seed = 1}}), key);
   EXPECT_NE(compute_key({.input = {.value_column = "x"}}), key);
-  EXPECT_NE(compute_key({.warm_start_shards = {Digest()}}), key);
+  const auto compute_warm_key = [&](const std::string& digest, const std::string& shard) {
+    JobRunSpec job{.warm_start_shards = {Digest::Compute(shard)}};
+    job.warm_start_metadata.emplace().digest = digest;
+    return compute_key(job);
+  };
+  EXPECT_NE(compute_warm_key("first", "shard"), key);
+  EXPECT_NE(compute_warm_key("first", "shard"), compute_warm_key("second", "shard"));
+  EXPECT_EQ(compute_warm_key("first", "shard"), compute_warm_key("first", "restored shard"));
+}
+
+TEST_F(RestorePlannerTest, AJobFindsItsSegmentsUnderTheKeyOfAnEarlierRelease) {
+  RunState stored;
+  stored.set_summary_json("{}");
+  stored.mutable_dataset()->set_key("earlier");
+  StartRestore({}, stored);
+  EXPECT_EQ(stored.restore().key(), "earlier");
 }
 
 }  // namespace

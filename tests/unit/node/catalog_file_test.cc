@@ -41,6 +41,10 @@ class CatalogFileTest : public testing::Test {
     return digest;
   }
 
+  bool MayDeleteBlob(const Digest& digest) const {
+    return catalog_->MayDeleteBlob(digest, /*is_released=*/false);
+  }
+
   void FindBlob(const Digest& digest) {
     EXPECT_FALSE(catalog_->AcceptFoundBlobs({digest}));
     simulator_.RunFor(2s);
@@ -62,9 +66,9 @@ TEST_F(CatalogFileTest, TheIdIsDurableBeforeTheFirstSessionAndBindsOnlyBlobs) {
   const Digest blob = WriteBlob("shard", catalog_->GetBlobOwner());
   RestartNode();
   EXPECT_FALSE(JoinCatalog("first"));
-  EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
+  EXPECT_FALSE(MayDeleteBlob(blob));
   EXPECT_TRUE(AcceptLeader("second"));
-  EXPECT_TRUE(catalog_->MayDeleteBlob(blob));
+  EXPECT_TRUE(MayDeleteBlob(blob));
 }
 
 TEST_F(CatalogFileTest, AFullDiskOfAnEarlierReleaseJoinsOnlyItsOwnCatalog) {
@@ -74,7 +78,7 @@ TEST_F(CatalogFileTest, AFullDiskOfAnEarlierReleaseJoinsOnlyItsOwnCatalog) {
     RestartNode();
     EXPECT_FALSE(JoinCatalog("legacy-other"));
     EXPECT_TRUE(JoinCatalog("legacy-cluster"));
-    EXPECT_TRUE(catalog_->MayDeleteBlob(blob));
+    EXPECT_TRUE(MayDeleteBlob(blob));
   }
 }
 
@@ -84,26 +88,42 @@ TEST_F(CatalogFileTest, ARollbackRetainsBlobsDespiteAFullDiskAndRestarts) {
   for (const bool is_full : {true, false}) {
     disk_.SetFull(is_full);
     EXPECT_TRUE(AcceptLeader("first", 5));
-    EXPECT_FALSE(catalog_->MayDeleteBlob(old_blob));
+    EXPECT_FALSE(MayDeleteBlob(old_blob));
     simulator_.RunFor(2s);
-    EXPECT_FALSE(catalog_->MayDeleteBlob(old_blob));
+    EXPECT_FALSE(MayDeleteBlob(old_blob));
     RestartNode();
   }
   const Digest new_blob = WriteBlob("new", catalog_->GetBlobOwner());
   JoinCatalog("first", 5);
-  EXPECT_FALSE(catalog_->MayDeleteBlob(old_blob));
-  EXPECT_TRUE(catalog_->MayDeleteBlob(new_blob));
+  EXPECT_FALSE(MayDeleteBlob(old_blob));
+  EXPECT_TRUE(MayDeleteBlob(new_blob));
 
   disk_.CorruptFile("retained_blobs");
   RestartNode();
   JoinCatalog("first", 5);
-  EXPECT_FALSE(catalog_->MayDeleteBlob(old_blob));
+  EXPECT_FALSE(MayDeleteBlob(old_blob));
 
   disk_.RemoveFile("retained_blobs");
   disk_.SyncDirectory();
   RestartNode();
   JoinCatalog("first", 5);
-  EXPECT_TRUE(catalog_->MayDeleteBlob(old_blob));
+  EXPECT_TRUE(MayDeleteBlob(old_blob));
+}
+
+TEST_F(CatalogFileTest, ACopyOfARetainedBlobIsKeptUntilItIsReleased) {
+  JoinCatalog("first");
+  const Digest first = WriteBlob("first", catalog_->GetBlobOwner());
+  const Digest second = WriteBlob("second", catalog_->GetBlobOwner());
+  const Digest other = WriteBlob("other", catalog_->GetBlobOwner());
+  for (const Digest& blob : {first, second}) catalog_->RetainBlob(blob);
+  simulator_.RunFor(500ms);
+  RestartNode();
+  EXPECT_FALSE(catalog_->MayDeleteBlob(first, /*is_released=*/true));
+  JoinCatalog("first");
+  EXPECT_FALSE(MayDeleteBlob(first));
+  EXPECT_FALSE(MayDeleteBlob(second));
+  EXPECT_TRUE(MayDeleteBlob(other));
+  EXPECT_TRUE(catalog_->MayDeleteBlob(first, /*is_released=*/true));
 }
 
 TEST_F(CatalogFileTest, TheOperatorCanFreeADiskThatWasFullAtARollback) {
@@ -113,12 +133,12 @@ TEST_F(CatalogFileTest, TheOperatorCanFreeADiskThatWasFullAtARollback) {
   JoinCatalog("first", 5);
   RestartNode();
   JoinCatalog("first", 5);
-  EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
+  EXPECT_FALSE(MayDeleteBlob(blob));
   disk_.RemoveFile("retained_blobs");
   disk_.SyncDirectory();
   RestartNode();
   JoinCatalog("first", 5);
-  EXPECT_TRUE(catalog_->MayDeleteBlob(blob));
+  EXPECT_TRUE(MayDeleteBlob(blob));
 }
 
 TEST_F(CatalogFileTest, AVolumeThatIsMountedAfterTheStartKeepsItsBlobs) {
@@ -132,7 +152,7 @@ TEST_F(CatalogFileTest, AVolumeThatIsMountedAfterTheStartKeepsItsBlobs) {
     disk_.RestoreImage(image);
     const Digest blob = WriteBlob("shard");
     EXPECT_EQ(JoinCatalog("second"), image.empty());
-    EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
+    EXPECT_FALSE(MayDeleteBlob(blob));
     RestartNode();
     EXPECT_TRUE(JoinCatalog(image.empty() ? "legacy-cluster" : "first"));
   }
@@ -154,10 +174,10 @@ TEST_F(CatalogFileTest, ALateVolumeKeepsTheBlobsOfARollback) {
     WriteBlob("shard");
     JoinCatalog("legacy-cluster", 5);
     FindBlob(blob);
-    EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
+    EXPECT_FALSE(MayDeleteBlob(blob));
     RestartNode();
     EXPECT_TRUE(JoinCatalog("legacy-cluster", 5));
-    EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
+    EXPECT_FALSE(MayDeleteBlob(blob));
   }
 }
 
@@ -173,7 +193,7 @@ TEST_F(CatalogFileTest, TheFileOfALateVolumeLetsItsBlobsBeDeleted) {
   simulator_.RunFor(2s);
   EXPECT_TRUE(JoinCatalog("first"));
   FindBlob(blob);
-  EXPECT_TRUE(catalog_->MayDeleteBlob(blob));
+  EXPECT_TRUE(MayDeleteBlob(blob));
 }
 
 TEST_F(CatalogFileTest, ABlobThatWasAwayDuringAChangeOfTheCatalogIsKept) {
@@ -187,8 +207,8 @@ TEST_F(CatalogFileTest, ABlobThatWasAwayDuringAChangeOfTheCatalogIsKept) {
     for (int start_count = 0; start_count < 2; ++start_count) {
       RestartNode();
       JoinCatalog(catalog_id, rollback_time_ms);
-      EXPECT_FALSE(catalog_->MayDeleteBlob(old_blob));
-      EXPECT_TRUE(catalog_->MayDeleteBlob(new_blob));
+      EXPECT_FALSE(MayDeleteBlob(old_blob));
+      EXPECT_TRUE(MayDeleteBlob(new_blob));
     }
   }
 }
@@ -206,7 +226,7 @@ TEST_F(CatalogFileTest, AFoundBlobIsKeptAndLetsTheNodeReturnToItsCatalog) {
     EXPECT_TRUE(JoinCatalog(catalog_id));
     const Digest blob = WriteBlob("shard");
     FindBlob(blob);
-    EXPECT_FALSE(catalog_->MayDeleteBlob(blob));
+    EXPECT_FALSE(MayDeleteBlob(blob));
   }
   RestartNode();
   EXPECT_TRUE(JoinCatalog("first"));

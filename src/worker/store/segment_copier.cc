@@ -1,0 +1,130 @@
+#include "worker/store/segment_copier.h"
+
+#include <utility>
+
+#include "base/error.h"
+#include "base/proto.h"
+
+namespace dsgd {
+namespace {
+
+using proto::store::SegmentPartTransfer;
+
+constexpr Duration kCopyPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kInventoryInterval = std::chrono::milliseconds(500);
+constexpr Duration kCopyStallTimeout = std::chrono::seconds(20);
+
+}  // namespace
+
+SegmentCopier::SegmentCopier(EventLoop& loop, Network& network, CoordinatorLink& link,
+                             SegmentStore& store)
+    : loop_(loop), network_(network), link_(link), store_(store) {
+  link_.SetHandler(Topic::kSegments, {[this] { StartSession(); },
+                                      [this](const Packet& packet) { ReceiveOrder(packet); }});
+  network_.SetReceiver(
+      Channel::kStoredSegments,
+      [this](const Address& sender, const Packet& packet) { ReceiveTransfer(sender, packet); });
+}
+
+SegmentCopier::~SegmentCopier() {
+  link_.SetHandler(Topic::kSegments, {});
+  network_.SetReceiver(Channel::kStoredSegments, {});
+}
+
+void SegmentCopier::StartSession() {
+  EndCopy();
+  inventory_.Clear();
+  reported_inventory_.clear();
+}
+
+void SegmentCopier::ReceiveOrder(const Packet& packet) {
+  if (packet.attachments.empty()) {
+    EndCopy();
+    const auto order = ParseProto<proto::job::SegmentCopyOrder>(packet.header);
+    copy_ = {order, GetSegmentName(order.segment().dataset_id(), order.segment().segment())};
+    RequestPart(0);
+  } else {
+    const auto datasets = ParseProto<proto::job::RetainedDatasets>(packet.attachments[0].AsText());
+    store_.RetainDatasets({datasets.ids().begin(), datasets.ids().end()},
+                          {datasets.suspended_ids().begin(), datasets.suspended_ids().end()});
+    *inventory_.mutable_dataset_ids() = datasets.suspended_ids();
+  }
+  RunTick();
+}
+
+void SegmentCopier::ReceiveTransfer(const Address& sender, const Packet& packet) {
+  auto transfer = ParseProto<SegmentPartTransfer>(packet.header);
+  const std::string name =
+      GetSegmentName(transfer.segment().dataset_id(), transfer.segment().segment());
+  if (!transfer.is_reply()) {
+    const auto send_reply = [this, sender, transfer](const SegmentManifest& manifest,
+                                                     std::optional<Buffer> part) {
+      SegmentPartTransfer reply = transfer;
+      reply.set_is_reply(true);
+      if (reply.part_index() == 0) *reply.mutable_manifest() = manifest;
+      Packet reply_packet{reply.SerializeAsString()};
+      if (part) reply_packet.attachments.push_back(*std::move(part));
+      network_.Send(sender, Channel::kStoredSegments, std::move(reply_packet));
+    };
+    return store_.ReadPart(name, transfer.part_index(), scope_.Bind(send_reply));
+  }
+  if (!copy_ || copy_->name != name || copy_->order.source_address() != sender ||
+      copy_->requested_part != transfer.part_index())
+    return;
+  if (packet.attachments.empty()) return EndCopy();
+  copy_->requested_part.reset();
+  copy_->progress_time = loop_.GetTime();
+  if (transfer.part_index() == 0) {
+    store_.StartCopy(transfer.manifest(), packet.attachments[0]);
+  } else if (store_.IsCopying(name)) {
+    store_.AddCopiedPart(name, packet.attachments[0]);
+  }
+}
+
+void SegmentCopier::RequestPart(int part_index) {
+  copy_->requested_part = part_index;
+  copy_->progress_time = loop_.GetTime();
+  SegmentPartTransfer request;
+  *request.mutable_segment() = copy_->order.segment();
+  request.set_part_index(part_index);
+  network_.Send(copy_->order.source_address(), Channel::kStoredSegments,
+                {request.SerializeAsString()});
+}
+
+void SegmentCopier::EndCopy() {
+  if (!copy_) return;
+  store_.CancelCopy(copy_->name);
+  inventory_.set_ended_copy_number(copy_->order.number());
+  copy_.reset();
+}
+
+void SegmentCopier::AdvanceCopy() {
+  const uint64_t received_bytes =
+      network_.GetPartialPacketSize(copy_->order.source_address(), Channel::kStoredSegments);
+  if (std::exchange(copy_->received_bytes, received_bytes) < received_bytes)
+    copy_->progress_time = loop_.GetTime();
+  if (loop_.GetTime() - copy_->progress_time > kCopyStallTimeout) return EndCopy();
+  if (copy_->requested_part) return;
+  if (!store_.IsCopying(copy_->name)) return EndCopy();
+  if (const std::optional<int> part_index = store_.FindAwaitedPart(copy_->name))
+    RequestPart(*part_index);
+}
+
+void SegmentCopier::RunTick() {
+  tick_scope_.CancelAll();
+  if (copy_) AdvanceCopy();
+  for (const Address& peer : network_.ListStalledPeers(Channel::kStoredSegments, kCopyStallTimeout))
+    network_.Disconnect(peer, Channel::kStoredSegments);
+  if (store_.IsScanned()) {
+    const std::vector<proto::job::SegmentId> segments = store_.ListDurableSuspendedSegments();
+    inventory_.mutable_segments()->Assign(segments.begin(), segments.end());
+    const std::string encoded = inventory_.SerializeAsString();
+    if (std::exchange(reported_inventory_, encoded) != encoded)
+      link_.Send(Topic::kSegments, {encoded});
+  }
+  if (inventory_.dataset_ids().empty() && !copy_) return;
+  loop_.PostAfter(copy_ || !store_.IsScanned() ? kCopyPollInterval : kInventoryInterval,
+                  tick_scope_.Bind([this] { RunTick(); }));
+}
+
+}  // namespace dsgd

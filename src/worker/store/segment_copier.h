@@ -1,0 +1,50 @@
+// A worker's side of Topic::kSegments. It passes the retained datasets to the store, reports the
+// segments of suspended jobs, and copies one of those at a time on the coordinator's order.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/event_loop.h"
+#include "net/network.h"
+#include "protocol/coordinator_link.h"
+#include "protocol/stored_segment.pb.h"
+#include "worker/store/segment_store.h"
+
+namespace dsgd {
+
+// It runs on the event loop. A copy holds one part in memory, since another job is running.
+class SegmentCopier {
+ public:
+  SegmentCopier(EventLoop& loop, Network& network, CoordinatorLink& link, SegmentStore& store);
+  ~SegmentCopier();
+
+ private:
+  struct Copy {
+    proto::job::SegmentCopyOrder order;
+    std::string name;
+    TimePoint progress_time;
+    std::optional<int> requested_part;  // Until its reply.
+    uint64_t received_bytes = 0;        // Of that reply.
+  };
+
+  void StartSession();
+  void ReceiveOrder(const Packet& packet);
+  void ReceiveTransfer(const Address& sender, const Packet& packet);
+  void RequestPart(int part_index);
+  void EndCopy();
+  void AdvanceCopy();
+  void RunTick();
+
+  EventLoop& loop_;
+  Network& network_;
+  CoordinatorLink& link_;
+  SegmentStore& store_;
+  proto::job::SegmentInventory inventory_;
+  std::string reported_inventory_;
+  std::optional<Copy> copy_;
+  CallbackScope tick_scope_;
+  CallbackScope scope_;
+};
+
+}  // namespace dsgd
