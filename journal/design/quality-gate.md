@@ -160,3 +160,23 @@ wants the workers back can cancel it.
 **Not checked.** The model after a refit is scored [only on pairs that it trained on](../bugs/gate/refit-never-scored.md), until the next night's comparison. Exchanged items on the newest day of ratings raise the RMSE by under 20%.
 
 The false alarms were counted on 165 clean nights of generated logs, Last.fm 2k and MovieLens, with windows of 7 and 28 days, and on 90 with 5 to 200 groups. None failed.
+
+## A history per model
+
+This replaces `metric_drop` and `newest_rows` above. [Three](../bugs/gate/damage-removes-evidence.md) [bug](../bugs/gate/calendars-switch-checks-off.md) [entries](../bugs/gate/days-that-never-arrive.md) have the causes:
+missing evidence counted as a pass, and the baseline was whichever version was newest or kept. All users and each group now go through the same three checks.
+
+| Where to keep it | Result |
+|---|---|
+| In each version's manifest | Not built: rollbacks would be free, but the bytes grow with the kept versions |
+| **One record per model, updated when a job starts** | Every version is the newest at some job's start, so commits, promotions and imports need no hook, and a catalog of 0.6.0 fills it from its kept versions |
+
+**Recall instead of NDCG.** NDCG@10 grows with a user's held-out pairs. On a generated log of 20,000 users:
+
+| Held-out days | 1 | 2 | 3 | 7 |
+|---|---|---|---|---|
+| NDCG@10 | .077 | .086 | .096 | .135 |
+| Recall@20 | .194 | .197 | .197 | .199 |
+
+**The version's age.** Wrong guess: its recall falls like the share of the pairs that it knows. On the items that it has, it lost at most 5% in 11 days, on logs with 2% and 12% of new pairs per day, and that allowance passed
+40% of exchanged items after five days. `newest_rows` now allows 1% per day and the fourth root of that share; the root is a guess for logs whose items die within days.

@@ -18,7 +18,7 @@ inline GateCheck DecideCheck(GateCheck check, double value, std::string failure_
   return check;
 }
 
-// Only for a check without baseline data, or of too small a group.
+// Only for a check whose evidence the model has never had.
 inline GateCheck SkipCheck(GateCheck check, std::string reason) {
   check.outcome = CheckOutcome::kSkipped;
   check.message = std::move(reason);
@@ -32,6 +32,7 @@ inline GateCheck FailUndecidedCheck(GateCheck check, std::string reason) {
   return check;
 }
 
+inline constexpr const char* kSmallGroupReason = "too few users";
 inline constexpr const char* kNoVersionReason = "the model has no version";
 
 }  // namespace dsgd

@@ -3,6 +3,7 @@
 #include <absl/time/civil_time.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <numeric>
 #include <ranges>
@@ -13,8 +14,10 @@ namespace {
 // A normal day has at least this share of a typical day's rows, and too many to vanish by chance.
 constexpr double kMinNormalDayShare = 0.25;
 constexpr double kMinNormalDayRowCount = 20;
-// Rows with wrong times are at most this share of a log, and of a day.
+// Rows with wrong times are at most this share of a log.
 constexpr double kMaxStrayRowShare = 0.01;
+constexpr int64_t kMaxNewDayCount = 366;  // It bounds the time and the message of a check.
+constexpr int64_t kWeekdayCount = 7;
 
 using CountsByDayStart = std::map<RowTime, double>;
 
@@ -39,7 +42,47 @@ double GetTypicalDayCount(const CountsByDayStart& days) {
   return counts[(first + counts.size() - 1) / 2];
 }
 
+double GetDayCount(const CountsByDayStart& days, RowTime start) {
+  return days.contains(start) ? days.at(start) : 0;
+}
+
+size_t GetWeekday(RowTime start) {
+  return (start / kMicrosecondsPerDay % kWeekdayCount + kWeekdayCount) % kWeekdayCount;
+}
+
+// Returns the rows that each weekday has on all but unusual days from `first` to `last`. It is low
+// for a log whose days vary much, and for a weekday on which the log rests.
+std::array<double, kWeekdayCount> ComputeUsualCounts(const CountsByDayStart& days, RowTime first,
+                                                     RowTime last, double min_normal_count) {
+  std::array<std::vector<double>, kWeekdayCount> weekdays;
+  for (RowTime start = first; start <= last; start += kMicrosecondsPerDay)
+    weekdays[GetWeekday(start)].push_back(GetDayCount(days, start));
+  std::vector<double> counts;
+  for (std::vector<double>& weekday : weekdays) {
+    std::ranges::sort(weekday);
+    if (!weekday.empty() && weekday[weekday.size() / 2] >= min_normal_count)
+      counts.insert(counts.end(), weekday.begin(), weekday.end());
+  }
+  std::array<double, kWeekdayCount> usual_counts{};
+  if (counts.empty()) return usual_counts;
+  std::ranges::sort(counts);
+  const double low_count = counts[std::min(counts.size() / 10 + 1, counts.size() - 1)];
+  std::ranges::transform(weekdays, usual_counts.begin(), [&](const std::vector<double>& weekday) {
+    return weekday.empty() ? low_count : std::min(low_count, weekday[weekday.size() / 2]);
+  });
+  return usual_counts;
+}
+
 }  // namespace
+
+std::optional<RowTime> FindLastDay(const DayCounts& days) {
+  const CountsByDayStart counts = ParseDayCounts(days);
+  if (counts.empty()) return std::nullopt;
+  const double min_count = kMaxEmptyDayShare * GetTypicalDayCount(counts);
+  return std::ranges::find_if(counts.rbegin(), counts.rend(),
+                              [&](const auto& day) { return day.second >= min_count; })
+      ->first;
+}
 
 std::optional<RowTime> FindFirstNormalDay(const DayCounts& days) {
   const CountsByDayStart counts = ParseDayCounts(days);
@@ -49,11 +92,24 @@ std::optional<RowTime> FindFirstNormalDay(const DayCounts& days) {
       ->first;
 }
 
-std::vector<std::string> FindEmptyDays(const DayCounts& current, const DayCounts& previous,
-                                       TimeWindow window) {
+std::set<RowTime> ListCompleteRecentDays(const DayCounts& current, const DayCounts& previous,
+                                         const TimeWindow& window) {
   const CountsByDayStart counts = ParseDayCounts(current);
-  const CountsByDayStart previous_counts = ParseDayCounts(previous);
-  if (previous_counts.empty()) return {};
+  CountsByDayStart previous_counts = ParseDayCounts(previous);
+  std::erase_if(previous_counts, [&](const auto& day) { return !window.ContainsDay(day.first); });
+  std::set<RowTime> days;
+  for (const auto [start, previous_count] :
+       previous_counts | std::views::drop((previous_counts.size() + 1) / 2)) {
+    if (GetDayCount(counts, start) >= (1 - kMaxStrayRowShare) * previous_count) days.insert(start);
+  }
+  return days;
+}
+
+std::vector<std::string> FindEmptyDays(const DayCounts& current, const DayCounts& previous,
+                                       TimeWindow window, RowTime previous_until) {
+  const CountsByDayStart counts = ParseDayCounts(current);
+  CountsByDayStart expected_counts = ParseDayCounts(previous);
+  if (expected_counts.empty()) return {};
   if (window.since == INT64_MIN) {
     const std::optional<RowTime> first_day = FindFirstNormalDay(current);
     if (!first_day) return {};
@@ -62,12 +118,25 @@ std::vector<std::string> FindEmptyDays(const DayCounts& current, const DayCounts
   if (current.contains(kEarlierDaysKey))
     window.since = std::max(window.since, counts.begin()->first);
   const double min_normal_count =
-      std::max(kMinNormalDayShare * GetTypicalDayCount(previous_counts), kMinNormalDayRowCount);
+      std::max(kMinNormalDayShare * GetTypicalDayCount(expected_counts), kMinNormalDayRowCount);
+  const RowTime last_day = FindLastDay(previous).value();
+  const auto usual_counts = ComputeUsualCounts(
+      expected_counts, FindFirstNormalDay(previous).value(), last_day, min_normal_count);
+  // A feed may lag behind the end of the window, by as many days as it did in `previous`.
+  int64_t lag_day_count = 0;
+  if (previous_until != INT64_MAX)
+    lag_day_count = std::max<int64_t>((previous_until - last_day) / kMicrosecondsPerDay - 1, 0);
+  const RowTime end = window.until != INT64_MAX ? window.until - lag_day_count * kMicrosecondsPerDay
+                                                : FindLastDay(current).value_or(last_day);
+  for (int64_t day = 1; day <= kMaxNewDayCount; ++day) {
+    const RowTime start = last_day + (lag_day_count + day) * kMicrosecondsPerDay;
+    if (start + kMicrosecondsPerDay > end) break;
+    expected_counts[start] = usual_counts[GetWeekday(start)];
+  }
   std::vector<std::string> dates;
-  for (const auto [start, previous_count] : previous_counts) {
-    const double count = counts.contains(start) ? counts.at(start) : 0;
-    if (window.ContainsDay(start) && previous_count >= min_normal_count &&
-        count <= kMaxStrayRowShare * previous_count) {
+  for (const auto [start, expected_count] : expected_counts) {
+    if (window.ContainsDay(start) && expected_count >= min_normal_count &&
+        GetDayCount(counts, start) <= kMaxEmptyDayShare * expected_count) {
       dates.push_back(absl::FormatCivilTime(absl::CivilDay() + start / kMicrosecondsPerDay));
     }
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,13 +11,25 @@
 
 namespace dsgd {
 
+// A day with at most this share of its expected rows or users counts as missing.
+inline constexpr double kMaxEmptyDayShare = 0.1;
+
 // Returns the start of the first day that has a normal share of the rows, if any has a date.
 std::optional<RowTime> FindFirstNormalDay(const DayCounts& days);
 
-// Returns the dates, in ascending order, that lie wholly in `window`, held a normal share of
-// `previous`, and have no rows in `current` except strays from wrong clocks. A window without a
-// start begins at the first normal day of `current`, since old partitions expire.
+// Returns the start of the last day that has more than stray rows, if any has a date.
+std::optional<RowTime> FindLastDay(const DayCounts& days);
+
+// Returns the starts of the days in the newer half of `previous` within `window` that have about as
+// many rows in `current`, or more.
+std::set<RowTime> ListCompleteRecentDays(const DayCounts& current, const DayCounts& previous,
+                                         const TimeWindow& window);
+
+// Returns the dates, in ascending order, that lie wholly in `window` and lack the rows that they
+// should have. A day before `previous_until` should have its rows of `previous`, if that was a
+// normal share, and a later one the rows that its weekday usually had. A window without a start
+// begins at the first normal day of `current`, since old partitions expire.
 std::vector<std::string> FindEmptyDays(const DayCounts& current, const DayCounts& previous,
-                                       TimeWindow window);
+                                       TimeWindow window, RowTime previous_until = INT64_MAX);
 
 }  // namespace dsgd

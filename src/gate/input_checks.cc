@@ -4,13 +4,18 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "gate/check_results.h"
 #include "gate/empty_days.h"
+#include "gate/metric_checks.h"
 #include "gate/pair_sample.h"
 
 namespace dsgd {
 namespace {
+
+// If none of so many sampled pairs is lost, the share of lost pairs is very likely under 5%.
+constexpr size_t kMinOlderPairCount = 100;
 
 double ComputeShare(uint64_t part, uint64_t total) {
   return static_cast<double>(part) / static_cast<double>(std::max<uint64_t>(total, 1));
@@ -41,12 +46,31 @@ GateCheck CheckEmptyDays(const QualityGate& gate, const DatasetSummary& dataset,
   if (previous_days.empty()) {
     return SkipCheck(check, fmt::format("version {} has no rows per day", gate.previous->number));
   }
-  const std::vector<std::string> dates = FindEmptyDays(dataset.*field, previous_days, gate.window);
+  const std::vector<std::string> dates = FindEmptyDays(
+      dataset.*field, previous_days, gate.window, GetVersionWindow(gate.previous->metadata).until);
   return DecideCheck(
       check, static_cast<double>(dates.size()),
-      fmt::format("the {} is empty, or nearly so, on {}, where version {} had a normal share of "
-                  "its rows; if that is intended, pass --allow-empty-days",
-                  input_name, fmt::join(dates, ", "), gate.previous->number));
+      fmt::format(
+          "the {} is empty, or nearly so, on {}, where the days of version {} predict a normal "
+          "share of its rows; if that is intended, pass --allow-empty-days",
+          input_name, fmt::join(dates, ", "), gate.previous->number));
+}
+
+GateCheck CheckWindowEnd(const QualityGate& gate) {
+  const GateCheck check{.name = "window_end", .threshold = 0};
+  if (!gate.previous) return SkipCheck(check, kNoVersionReason);
+  const ModelMetadata& previous = gate.previous->metadata;
+  std::optional<RowTime> last_time = FindLastDay(previous.dataset.rows_per_day);
+  if (!last_time)
+    return SkipCheck(check, fmt::format("version {} has no rows per day", gate.previous->number));
+  // A time after the last day is that of a wrong clock.
+  last_time = std::clamp(previous.dataset.last_row_time.value_or(*last_time), *last_time,
+                         *last_time + kMicrosecondsPerDay - 1);
+  const RowTime cut_time = std::max<RowTime>(*last_time + 1 - gate.window.until, 0);
+  return DecideCheck(check, std::ceil(static_cast<double>(cut_time) / kMicrosecondsPerDay),
+                     fmt::format("version {} has rows from after this job's --until, so it is the "
+                                 "more recent model",
+                                 gate.previous->number));
 }
 
 // Returns the times of the previous version's rows that the job should have read. Without a start
@@ -67,8 +91,17 @@ GateCheck CheckLostPairs(const QualityGate& gate, const DatasetSummary& dataset)
   const PairSample previous = DecodePairSample(gate.previous->metadata.dataset.pair_sample);
   if (previous.empty())
     return SkipCheck(check, fmt::format("version {} has no sample of its pairs", version));
-  const auto [expected_count, lost_count] = ComparePairSamples(
-      previous, DecodePairSample(dataset.pair_sample), GetSharedWindow(gate, dataset));
+  const PairSample current = DecodePairSample(dataset.pair_sample);
+  const TimeWindow window = GetSharedWindow(gate, dataset);
+  // A repair replaces the pairs of recent days, but loses neither rows nor older pairs. The checks
+  // of the held-out rows judge the new pairs.
+  PairOverlap overlap = ComparePairSamples(
+      previous, current, window,
+      ListCompleteRecentDays(dataset.rows_per_day, gate.previous->metadata.dataset.rows_per_day,
+                             window));
+  if (overlap.lost_count > 0 || overlap.expected_count < kMinOlderPairCount)
+    overlap = ComparePairSamples(previous, current, window);
+  const auto [expected_count, lost_count] = overlap;
   if (expected_count == 0) {
     return FailUndecidedCheck(
         check, fmt::format("no sampled pair of version {} is from a whole day that this job reads, "
@@ -85,11 +118,65 @@ GateCheck CheckLostPairs(const QualityGate& gate, const DatasetSummary& dataset)
                   dataset.rows_per_day.empty() ? "pass --time-column or " : ""));
 }
 
+// Both counts vary like independent Poisson variables at most.
+GateCheck CheckGroupCount(const QualityGate& gate, std::string name, double noise_multiple,
+                          double count, double expected_count, const std::string& message) {
+  const double noise = noise_multiple * std::sqrt(2 / expected_count);
+  GateCheck check{.name = std::move(name), .threshold = gate.limits.max_shrinkage};
+  if (!(noise < 1)) return SkipCheck(check, kSmallGroupReason);
+  check.threshold = std::max(check.threshold, noise);
+  return DecideCheck(check, std::max(0.0, 1 - count / expected_count), message);
+}
+
+// Checks the users of each group of the previous version, and those of the newest day.
+void AddGroupCountChecks(const QualityGate& gate, const DatasetSummary& dataset,
+                         std::vector<GateCheck>& checks) {
+  if (!gate.previous || gate.previous->metadata.dataset.groups.empty()) {
+    checks.push_back(SkipCheck({.name = "groups", .threshold = gate.limits.max_shrinkage},
+                               gate.previous
+                                   ? fmt::format("version {} has no groups", gate.previous->number)
+                                   : kNoVersionReason));
+    return;
+  }
+  const std::vector<GroupCounts>& previous_groups = gate.previous->metadata.dataset.groups;
+  const double noise_multiple = GetNoiseMultiple(previous_groups.size());
+  const VersionRecord job = VersionRecord::Create(gate.options, gate.window, dataset, {});
+  VersionRecord baseline = ComputeBaseline(gate.history, job.method);
+  const std::optional<double> total_count = job.all_users.newest_user_count;
+  const std::optional<double> usual_total_count = baseline.all_users.newest_user_count;
+  for (const GroupCounts& before : previous_groups) {
+    const auto match = std::ranges::find(dataset.groups, before.name, &GroupCounts::name);
+    const GroupCounts group = match == dataset.groups.end() ? GroupCounts() : *match;
+    checks.push_back(CheckGroupCount(
+        gate, "user_shrinkage:" + before.name, noise_multiple,
+        static_cast<double>(group.user_count), static_cast<double>(before.user_count),
+        fmt::format("group {:?} has {} users, and had {} in version {}; if that is intended, pass "
+                    "--max-shrinkage 1",
+                    before.name, group.user_count, before.user_count, gate.previous->number)));
+    if (gate.limits.allows_empty_days || !total_count) continue;
+    const std::string name = "newest_users:" + before.name;
+    if (!usual_total_count) {
+      checks.push_back(SkipCheck({.name = name, .threshold = gate.limits.max_shrinkage},
+                                 "no recent version has a newest day"));
+      continue;
+    }
+    // A day on which all groups are less active is no fault of one.
+    const double usual_count = baseline.groups[before.name].newest_user_count.value_or(0);
+    checks.push_back(CheckGroupCount(
+        gate, name, noise_multiple, static_cast<double>(group.newest_user_count),
+        usual_count * std::min(1.0, *total_count / *usual_total_count),
+        fmt::format("group {:?} has {} users on the newest day, instead of about {}; if that is "
+                    "intended, pass --allow-empty-days",
+                    before.name, group.newest_user_count, usual_count)));
+  }
+}
+
 }  // namespace
 
 void AddInputChecks(const QualityGate& gate, const DatasetSummary& dataset,
                     std::vector<GateCheck>& checks) {
   const QualityLimits& limits = gate.limits;
+  if (gate.window.until != INT64_MAX) checks.push_back(CheckWindowEnd(gate));
   if (!limits.allows_empty_days && !dataset.rows_per_day.empty()) {
     checks.push_back(
         CheckEmptyDays(gate, dataset, "empty_days", "input", &DatasetSummary::rows_per_day));
@@ -102,6 +189,7 @@ void AddInputChecks(const QualityGate& gate, const DatasetSummary& dataset,
   checks.push_back(CheckShrinkage(gate, dataset, "item", &DatasetSummary::item_count));
   if (limits.max_regression && limits.GetMaxLostPairs() < 1)
     checks.push_back(CheckLostPairs(gate, dataset));
+  if (!dataset.groups.empty()) AddGroupCountChecks(gate, dataset, checks);
 }
 
 }  // namespace dsgd

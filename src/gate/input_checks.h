@@ -1,4 +1,4 @@
-// The checks that compare a job's input with the previous version's: counts, days and pairs.
+// The checks that compare a job's input with earlier versions': counts, days and pairs.
 #pragma once
 
 #include <vector>

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 
 #include "gate/check_results.h"
 #include "model/objectives/objective.h"
@@ -12,19 +13,6 @@ namespace dsgd {
 namespace {
 
 constexpr double kMinReferenceMetric = 1e-9;  // It keeps the shares of a metric of 0 finite.
-
-// Returns the share by which the metric of `user_count` users can differ from `reference` by
-// chance. An NDCG has at most the variance of a Bernoulli variable with the same mean.
-double BoundMetricNoise(Objective objective, double reference, uint64_t user_count) {
-  const double relative_variance =
-      IsValidatedByRanking(objective) ? 1 / std::max(reference, kMinReferenceMetric) - 1 : 1;
-  return kSignificantStandardErrors *
-         std::sqrt(relative_variance / static_cast<double>(std::max<uint64_t>(user_count, 1)));
-}
-
-double GetMaxDrop(const QualityGate& gate, double noise) {
-  return std::max({kMaxMetricDrop, *gate.limits.max_regression, noise});
-}
 
 // Returns the share of its NDCG that the compared model may lack only because it has not had its
 // refit, while the version has. NDCG grows at most with the square root of the pairs. A job that
@@ -50,12 +38,19 @@ GateCheck CheckRegression(const QualityGate& gate, const DatasetSummary& dataset
   GateCheck check{.name = "regression", .threshold = limit};
   if (!gate.previous) return SkipCheck(check, kNoVersionReason);
   const uint64_t version = gate.previous->number;
+  const ModelMetadata& previous = gate.previous->metadata;
+  if (previous.options.objective != gate.options.objective)
+    return SkipCheck(check, fmt::format("version {} has another objective", version));
+  // The release that began to store trained pairs also began to store a sample of pairs.
+  if (!paired && (gate.previous->is_imported || previous.dataset.pair_sample.empty())) {
+    return SkipCheck(
+        check, fmt::format("version {} has no record of the pairs that it trained on", version));
+  }
   if (!paired) {
-    return SkipCheck(check,
-                     fmt::format("version {} has {}", version,
-                                 gate.previous->metadata.options.objective != gate.options.objective
-                                     ? "another objective"
-                                     : "no record of the pairs that it trained on"));
+    return FailUndecidedCheck(
+        check, fmt::format("no running worker has the pairs that version {} trained on, so it "
+                           "cannot be compared; start their holders and submit the job again",
+                           version));
   }
   if (paired->known_pair_count == 0) {
     return FailUndecidedCheck(
@@ -86,67 +81,6 @@ GateCheck CheckRegression(const QualityGate& gate, const DatasetSummary& dataset
   return check;
 }
 
-GateCheck CheckMetricDrop(const QualityGate& gate, double value, uint64_t user_count) {
-  GateCheck check{.name = "metric_drop", .threshold = kMaxMetricDrop};
-  if (!gate.previous) return SkipCheck(check, kNoVersionReason);
-  if (gate.recent_metrics.empty())
-    return SkipCheck(check, "no recent version has this job's validation method");
-  const Objective objective = gate.options.objective;
-  const double median = ComputeMetricMedian(gate.recent_metrics);
-  const double noise = BoundMetricNoise(objective, median, user_count);
-  if (IsValidatedByRanking(objective) && noise >= 1) {  // Not even an NDCG of 0 would fail.
-    const std::string reason = fmt::format("only {} users have usable validation rows", user_count);
-    const uint64_t previous_count = gate.previous->metadata.dataset.sampled_user_count;
-    if (BoundMetricNoise(objective, median, previous_count) > 2 * kMaxMetricDrop)
-      return SkipCheck(check, reason);
-    return FailUndecidedCheck(
-        check, fmt::format("{}, where version {} had {}; check the newest rows of the input",
-                           reason, gate.previous->number, previous_count));
-  }
-  check.threshold = GetMaxDrop(gate, noise);
-  return DecideCheck(
-      check, ComputeRelativeLoss(objective, value, median),
-      fmt::format("{} {:.6g} is more than {:.3g}% worse than the median {:.6g} of {} recent "
-                  "versions; check the newest rows of the input",
-                  GetGatedMetricName(objective), value, 100 * check.threshold, median,
-                  gate.recent_metrics.size()));
-}
-
-// The items of a sampled holdout learn the newest rows from other users, also if those have wrong
-// ids, so its metric may not drop. The version has never seen them, so its metric does.
-GateCheck CheckNewestRows(const QualityGate& gate, const DatasetSummary& dataset,
-                          const std::optional<ModelComparison>& paired) {
-  // A version's metric falls with its age. Times may be dates, so this allows for one missed night.
-  constexpr RowTime kMaxAge = 2 * kMicrosecondsPerDay;
-  constexpr double kDefaultExpectedShare = 0.9;
-  GateCheck check{.name = "newest_rows", .threshold = kMaxMetricDrop};
-  if (!gate.previous) return SkipCheck(check, kNoVersionReason);
-  const uint64_t version = gate.previous->number;
-  const ModelMetadata& previous = gate.previous->metadata;
-  if (!paired || paired->validation_user_count == 0 || gate.recent_metrics.empty())
-    return SkipCheck(check, fmt::format("version {} has no comparable metric", version));
-  if (dataset.first_validation_time && previous.dataset.last_row_time &&
-      *dataset.first_validation_time - *previous.dataset.last_row_time > kMaxAge) {
-    return SkipCheck(check, fmt::format("the rows of version {} are over 2 days older", version));
-  }
-  // How much a job gains from the other users depends on the log, so the version's gain is used.
-  const char* name = GetGatedMetricName(gate.options.objective);
-  double share = kDefaultExpectedShare;
-  if (const TrainingProgress metrics = previous.metrics.RemoveTrends();
-      metrics.previous_version_ndcg) {
-    share = std::min(1.0, *metrics.previous_version_ndcg /
-                              std::max(metrics.validation.at(name), kMinReferenceMetric));
-  }
-  const double expected = share * ComputeMetricMedian(gate.recent_metrics);
-  check.threshold = GetMaxDrop(
-      gate, BoundMetricNoise(gate.options.objective, expected, paired->validation_user_count));
-  return DecideCheck(
-      check, ComputeRelativeLoss(gate.options.objective, paired->previous_validation, expected),
-      fmt::format("version {} has {} {:.6g} on this job's validation rows instead of about {:.6g}; "
-                  "check the newest rows of the input",
-                  version, name, paired->previous_validation, expected));
-}
-
 // Ratings on a reversed or shifted scale keep their pairs and the new model's RMSE. The version's
 // RMSE shows them, since unlike an NDCG it hardly changes with the version's age.
 GateCheck CheckRatingScale(const QualityGate& gate, const ModelComparison& paired) {
@@ -158,7 +92,8 @@ GateCheck CheckRatingScale(const QualityGate& gate, const ModelComparison& paire
                                                      ? record->second
                                                      : previous.dataset.value_stddev);
   check.threshold =
-      GetMaxDrop(gate, BoundMetricNoise(gate.options.objective, expected, paired.user_count));
+      std::max({kMaxMetricDrop, *gate.limits.max_regression,
+                BoundMetricNoise(gate.options.objective, expected, paired.user_count)});
   return DecideCheck(
       check, ComputeRelativeLoss(gate.options.objective, paired.previous_value, expected),
       fmt::format("version {} has rmse {:.6g} on this job's validation rows instead of about "
@@ -206,24 +141,22 @@ GateCheck CheckThreshold(const QualityGate& gate, double value) {
 
 }  // namespace
 
-ValidationMethod ValidationMethod::FromOptions(
-    const TrainingOptions& options, const std::map<std::string, std::string>& time_options) {
-  ValidationMethod method{options.objective, options.validation_fraction,
-                          time_options.contains("validation_after")};
-  if (method.holds_out_later_rows && time_options.contains("until")) {
-    InputOptions input;
-    input.validation_after = time_options.at("validation_after");
-    input.until = time_options.at("until");
-    const TimeWindow window = TimeWindow::FromOptions(input);
-    method.held_out_day_count =
-        (window.until - window.validation_after + kMicrosecondsPerDay / 2) / kMicrosecondsPerDay;
-  }
-  return method;
+double BoundMetricNoise(Objective objective, double reference, uint64_t user_count) {
+  const double relative_variance =
+      IsValidatedByRanking(objective) ? 1 / std::max(reference, kMinReferenceMetric) - 1 : 1;
+  return kSignificantStandardErrors *
+         std::sqrt(relative_variance / static_cast<double>(std::max<uint64_t>(user_count, 1)));
 }
 
-double ComputeMetricMedian(std::vector<double> values) {
-  std::ranges::sort(values);
-  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+// It applies Bonferroni's correction.
+double GetNoiseMultiple(size_t group_count) {
+  constexpr double kFalseAlarmRate = 0.002;  // Of one kind of check, for any of a job's groups.
+  double multiple = 0;
+  while (std::erfc(multiple / std::numbers::sqrt2) / 2 * static_cast<double>(group_count) >
+         kFalseAlarmRate) {
+    multiple += 1.0 / 16;
+  }
+  return multiple;
 }
 
 const char* GetGatedMetricName(Objective objective) {
@@ -257,12 +190,9 @@ void AddMetricChecks(const QualityGate& gate, const DatasetSummary& dataset,
   if (gate.limits.max_regression) {
     checks.push_back(CheckRegression(gate, dataset, comparison));
     const double value_without_trends = progress.RemoveTrends().validation.at(name);
-    checks.push_back(CheckMetricDrop(gate, value_without_trends, user_count));
     if (progress.trend_exponent > 0)
       checks.push_back(
           CheckTrend(gate, *progress.trend_exponent, value, value_without_trends, user_count));
-    if (dataset.holdout_user_fraction > 0)
-      checks.push_back(CheckNewestRows(gate, dataset, comparison));
     if (has_compared_ratings) checks.push_back(CheckRatingScale(gate, *comparison));
   }
   if (gate.limits.threshold) checks.push_back(CheckThreshold(gate, value));

@@ -103,12 +103,13 @@ PairSample DecodePairSample(std::string_view text) {
 }
 
 PairOverlap ComparePairSamples(const PairSample& previous, const PairSample& current,
-                               const TimeWindow& window) {
+                               const TimeWindow& window, const std::set<RowTime>& ignored_days) {
   PairOverlap overlap;
   for (const uint64_t entry : previous) {
     if (GetEntryHash(entry) > GetMaxSampledHash(current)) break;
     const auto day = static_cast<int64_t>(entry & kNoDay);
-    if (day != kNoDay && !window.ContainsDay(day * kMicrosecondsPerDay)) continue;
+    const RowTime start = day * kMicrosecondsPerDay;
+    if (day != kNoDay && (!window.ContainsDay(start) || ignored_days.contains(start))) continue;
     ++overlap.expected_count;
     if (!std::ranges::binary_search(current, GetEntryHash(entry), {}, GetEntryHash))
       ++overlap.lost_count;

@@ -7,6 +7,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -48,8 +49,9 @@ struct PairOverlap {
 };
 
 // A pair of `previous` is expected if it has no time, or if its last day lies wholly in `window`.
-// Only hashes in the range of both samples count.
+// Only hashes in the range of both samples count, and no pair whose last day is in `ignored_days`.
 PairOverlap ComparePairSamples(const PairSample& previous, const PairSample& current,
-                               const TimeWindow& window);
+                               const TimeWindow& window,
+                               const std::set<RowTime>& ignored_days = {});
 
 }  // namespace dsgd

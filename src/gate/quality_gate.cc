@@ -5,7 +5,8 @@
 
 #include <map>
 
-#include "gate/group_checks.h"
+#include "gate/check_results.h"
+#include "gate/history_checks.h"
 #include "gate/input_checks.h"
 #include "gate/metric_checks.h"
 
@@ -25,7 +26,6 @@ bool QualityGate::NeedsComparison() const {
 std::vector<GateCheck> QualityGate::CheckDataset(const DatasetSummary& dataset) const {
   std::vector<GateCheck> checks;
   AddInputChecks(*this, dataset, checks);
-  AddGroupCountChecks(*this, dataset, checks);
   return checks;
 }
 
@@ -34,7 +34,7 @@ std::vector<GateCheck> QualityGate::CheckModel(
     const std::optional<ModelComparison>& comparison) const {
   std::vector<GateCheck> checks = CheckDataset(dataset);
   AddMetricChecks(*this, dataset, progress, comparison, checks);
-  AddGroupMetricChecks(*this, progress.RemoveTrends(), checks);
+  AddHistoryChecks(*this, dataset, progress, comparison, checks);
   return checks;
 }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "gate/group_baseline.h"
+#include "gate/gate_history.h"
 #include "io/row_time.h"
 #include "model/comparison.h"
 #include "model/metadata.h"
@@ -23,8 +23,9 @@ struct PreviousVersion {
   uint64_t number = 0;
   ModelMetadata metadata;
   std::vector<Digest> shards;
-  // Empty if it was imported or restored, or is of an earlier release.
+  // Empty if they are lost, or if it was imported or is of a release before 0.6.0.
   std::vector<Digest> trained_pair_blobs;
+  bool is_imported = false;
 };
 
 struct QualityLimits {
@@ -64,10 +65,7 @@ struct QualityGate {
   QualityLimits limits;
   TrainingOptions options;  // The job's.
   std::optional<PreviousVersion> previous;
-  // With max_regression: the metrics of the newest versions that have the job's ValidationMethod,
-  // without trends.
-  std::vector<double> recent_metrics;
-  GroupBaselines group_baselines;  // Of the same versions.
+  GateHistory history;             // It ends with `previous`.
   TimeWindow window;               // The job's.
   bool has_timed_ratings = false;  // The job reads InputOptions::ratings with a time column.
 };

@@ -51,6 +51,39 @@ double ComputeStandardError(const schema::RatioSums& sums) {
          sums.weight();
 }
 
+// `user` is an index in the slots, and `score` has the terms of that user alone.
+void AddPreviousScore(int user, const schema::ScoreSums& score, schema::Comparison& state) {
+  if (score.pair_count() == 0) return;
+  const auto add_score = [&](schema::ScoreSums& sums) {
+    sums.set_user_count(sums.user_count() + 1);
+    sums.set_pair_count(sums.pair_count() + score.pair_count());
+    sums.set_known_pair_count(sums.known_pair_count() + score.known_pair_count());
+    sums.set_value(sums.value() + score.value());
+    sums.set_weight(sums.weight() + score.weight());
+  };
+  add_score(*state.mutable_previous_score());
+  if (user >= state.groups_size()) return;  // Release 0.6.0 has started the comparison.
+  const auto group = static_cast<int>(std::min<size_t>(state.groups(user), kMaxGroupCount));
+  while (state.previous_group_scores_size() <= group) state.add_previous_group_scores();
+  add_score(*state.mutable_previous_group_scores(group));
+}
+
+schema::ScoreSums CreateScore(uint64_t pair_count, uint64_t known_pair_count, double value,
+                              double weight) {
+  schema::ScoreSums score;
+  score.set_pair_count(pair_count);
+  score.set_known_pair_count(known_pair_count);
+  score.set_value(value);
+  score.set_weight(weight);
+  return score;
+}
+
+PreviousScore SummarizeScore(const TrainingOptions& options, const schema::ScoreSums& sums) {
+  const double mean = sums.value() / std::max(sums.weight(), 1.0);
+  return {sums.user_count(), sums.pair_count(), sums.known_pair_count(),
+          IsComparedByRanking(options) ? mean : std::sqrt(mean)};
+}
+
 ModelComparison Summarize(const TrainingOptions& options, const schema::Comparison& state) {
   if (state.trained().user_count() == 0) return {};
   ModelComparison result{.user_count = state.trained().user_count(),
@@ -62,6 +95,9 @@ ModelComparison Summarize(const TrainingOptions& options, const schema::Comparis
   result.validation_user_count = state.previous_validation().user_count();
   if (result.validation_user_count > 0)
     result.previous_validation = GetRatio(state.previous_validation());
+  result.previous_score = SummarizeScore(options, state.previous_score());
+  for (const schema::ScoreSums& sums : state.previous_group_scores())
+    result.previous_group_scores.push_back(SummarizeScore(options, sums));
   if (IsComparedByRanking(options)) return result;
   // From mean squared errors to their roots.
   result.value = std::sqrt(result.value);
@@ -77,6 +113,8 @@ void SetScoredUsers(const TrainingOptions& options, const DatasetSummary& summar
   const schema::Statistics& previous = statistics.previous_model();
   const RowLayout previous_layout(state.previous_rank());
   *state.mutable_slots() = previous.sampled_rows().slots();
+  const Buffer ranked_users = Buffer::CopyFrom(previous.ranked_users());
+  for (const RankedUser& user : ranked_users.AsSpan<RankedUser>()) state.add_groups(user.group);
   *state.mutable_previous_users() = EncodeSampledUsers(previous_layout, summary, previous);
   *state.mutable_users() = EncodeSampledUsers(RowLayout(options.rank), summary, statistics);
   state.mutable_users()->set_ranks_only_compared_pairs(state.uses_compared_pairs());
@@ -112,6 +150,11 @@ void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
       add_user(hits[user].ComputeNdcg(kNdcgCutoff), previous_hits[user].ComputeNdcg(kNdcgCutoff),
                hits[user].relevant_count > 0 ? 1 : 0);
       RankingHits& validation = previous_validation_hits[user];
+      AddPreviousScore(static_cast<int>(user),
+                       CreateScore(validation_hits[user].relevant_count, validation.relevant_count,
+                                   validation.ComputeRecall(kRecallCutoff),
+                                   validation.relevant_count > 0 ? 1 : 0),
+                       state);
       validation.relevant_count = validation_hits[user].relevant_count;
       if (validation.relevant_count > 0)
         AddUser(validation.ComputeNdcg(kNdcgCutoff), 1, *state.mutable_previous_validation());
@@ -120,9 +163,14 @@ void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
   }
   const double scale = GetDefinition(options.objective).GetValueScale(summary).value_scale;
   for (int user = 0; user < statistics.user_pair_counts_size(); ++user) {
-    add_user(FromFixedPoint(statistics.user_errors(user)) * scale * scale,
-             FromFixedPoint(previous.user_errors(user)) * scale * scale,
-             static_cast<double>(statistics.user_pair_counts(user)));
+    const int64_t known_count = statistics.user_pair_counts(user);
+    const auto weight = static_cast<double>(known_count);
+    const double previous_error = FromFixedPoint(previous.user_errors(user)) * scale * scale;
+    add_user(FromFixedPoint(statistics.user_errors(user)) * scale * scale, previous_error, weight);
+    AddPreviousScore(
+        user,
+        CreateScore(previous.user_pair_counts().at(user), known_count, previous_error, weight),
+        state);
   }
 }
 
@@ -266,13 +314,17 @@ class ComparisonPass final : public Pass {
     const IdColumn ids = IdColumn::Decode(stripe.user_ids);
     const IdColumn& previous_ids = previous.users.ids;
     size_t known_count = 0;
+    std::vector<RankedUser> users;
+    const auto groups = stripe.user_groups.AsSpan<GroupIndex>();
     for (const auto [slot, user] : stripe.sampled_users.AsSpan<SampledUser>()) {
       if (IsComparedByRanking(options_) && slot >= summary_.sampled_user_count) break;
       if (known_count == previous_ids.size() || previous_ids[known_count] != ids[user]) continue;
       AddSampledRow(slot, previous.users.rows.Slice(known_count++ * row_bytes, row_bytes).AsText(),
                     previous_result);
       AddSampledRow(slot, GetValidatedRow(layout_, stripe, rows, user), result);
+      users.push_back({.slot = slot, .group = groups.empty() ? 0U : groups[user]});
     }
+    previous_result.set_ranked_users(Buffer::FromVector(std::move(users)).AsText());
   }
 
   // Returns the pairs of the scored users, with the user's index among those as their slot.
@@ -308,15 +360,19 @@ class ComparisonPass final : public Pass {
     auto& counts = *result.mutable_user_pair_counts();
     auto& errors = *result.mutable_user_errors();
     auto& previous_errors = *result.mutable_previous_model()->mutable_user_errors();
-    for (auto* sums : {&counts, &errors, &previous_errors}) sums->resize(state_.slots_size(), 0);
+    // Unlike `counts`, these include the items that the previous model lacks.
+    auto& all_counts = *result.mutable_previous_model()->mutable_user_pair_counts();
+    for (auto* sums : {&counts, &all_counts, &errors, &previous_errors})
+      sums->resize(state_.slots_size(), 0);
     for (const SampledPair& pair :
          ListScoredPairs(JoinPairs(stripe, /*uses_compared_pairs=*/false))) {
+      const auto user = static_cast<int>(pair.slot);
+      all_counts[user] += pair.is_validation;
       if (!pair.is_validation || previous_items[pair.item] == kNoRow) continue;
       const auto compute_error = [&](double global_bias, double value_scale, double score) {
         const double error = (global_bias + value_scale * score - pair.value) / scale.value_scale;
         return ToFixedPoint(std::min(kMaxSquaredError, error * error));
       };
-      const auto user = static_cast<int>(pair.slot);
       ++counts[user];
       errors[user] += compute_error(scale.global_bias, scale.value_scale,
                                     scorer.ComputeScore(pair.slot, pair.item));
@@ -369,6 +425,7 @@ PassSpec ContinueComparison(const TrainingOptions& options, const DatasetSummary
   } else {
     AddScores(options, summary, merged, state);
     state.clear_slots();
+    state.clear_groups();
     state.clear_users();
     state.clear_previous_users();
   }

@@ -16,6 +16,7 @@
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "model/dataset.h"
 #include "model/metadata.h"
@@ -23,6 +24,14 @@
 #include "model/pass.h"
 
 namespace dsgd {
+
+// How the previous model fares on the validation pairs of some users that it has not trained on.
+struct PreviousScore {
+  uint64_t user_count = 0;
+  uint64_t pair_count = 0;
+  uint64_t known_pair_count = 0;  // Those whose item it has.
+  double metric = 0;              // On those: RMSE for ratings and recall@20 for plays.
+};
 
 // The metric is RMSE for ratings and NDCG@10 for plays. Standard errors treat users as independent.
 struct ModelComparison {
@@ -35,6 +44,8 @@ struct ModelComparison {
   // For plays: the previous model's metric on the validation rows, and the users who have any.
   double previous_validation = 0;
   uint64_t validation_user_count = 0;
+  PreviousScore previous_score;
+  std::vector<PreviousScore> previous_group_scores;  // By GroupIndex, without the last empty ones.
 };
 
 // Returns the pass that replaces `gated_pass`: the final pass, or the first of a refit.

@@ -23,7 +23,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RefitSummary, new_user_count, new_item_count,
   overlapping_validation_pair_count, min_value, max_value, clipped_value_count,            \
       farthest_clipped_value, head_item_count, columns, input_warnings, dislike_count,     \
       has_rating_weights, rows_per_day, ratings_per_day, user_text_bytes, item_text_bytes, \
-      small_value_count, has_validation_time, clipped_validation_count, pair_sample
+      small_value_count, has_validation_time, clipped_validation_count, pair_sample, held_out
 
 #define DSGD_NULLABLE_SUMMARY_FIELDS \
   excluded_user_count, refit, first_validation_time, last_row_time

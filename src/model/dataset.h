@@ -82,6 +82,7 @@ struct DatasetSummary {
   std::optional<int64_t> last_row_time;
   bool has_validation_time = false;  // InputOptions::validation_after is set.
   uint64_t clipped_validation_count = 0;
+  HeldOutCounts held_out;           // All 0 up to release 0.6.0.
   std::vector<GroupCounts> groups;  // By GroupIndex. Empty without InputOptions::user_groups.
   // The further ranked users of small groups. Their slots follow those of sampled_user_count.
   uint32_t group_sample_count = 0;

@@ -7,16 +7,27 @@
 
 namespace dsgd {
 
+void to_json(Json& json, const HeldOutCounts& counts) {
+  json = {{"known_pair_count", counts.known_pair_count},
+          {"unknown_pair_count", counts.unknown_pair_count},
+          {"user_count", counts.user_count}};
+}
+
+void from_json(const Json& json, HeldOutCounts& counts) {
+  counts = {json.at("known_pair_count"), json.at("unknown_pair_count"), json.at("user_count")};
+}
+
 void to_json(Json& json, const GroupCounts& counts) {
   json = {{"name", counts.name},
           {"user_count", counts.user_count},
           {"training_count", counts.training_count},
-          {"newest_user_count", counts.newest_user_count}};
+          {"newest_user_count", counts.newest_user_count},
+          {"held_out", counts.held_out}};
 }
 
 void from_json(const Json& json, GroupCounts& counts) {
   counts = {json.at("name"), json.at("user_count"), json.at("training_count"),
-            json.at("newest_user_count")};
+            json.at("newest_user_count"), json.value("held_out", HeldOutCounts())};
 }
 
 uint32_t GetGroupSampleSize(uint64_t uniform_user_count, size_t group_count) {

@@ -21,11 +21,22 @@ inline constexpr size_t kMaxGroupNameBytes = 64;
 inline constexpr const char* kNoUserGroupsError =
     "--group-items needs the users' groups, but the version's job had no --user-groups";
 
+// The held-out pairs of all users or of a group, before a sampled holdout reduces them.
+struct HeldOutCounts {
+  uint64_t known_pair_count = 0;  // Their users and items have a training pair.
+  uint64_t unknown_pair_count = 0;
+  uint64_t user_count = 0;  // With a known pair.
+};
+
+void to_json(Json& json, const HeldOutCounts& counts);
+void from_json(const Json& json, HeldOutCounts& counts);
+
 struct GroupCounts {
   std::string name;
   uint64_t user_count = 0;
   uint64_t training_count = 0;
   uint64_t newest_user_count = 0;  // The users with a row from PairRules::newest_since on.
+  HeldOutCounts held_out;          // Of the users that have a row in the model.
 };
 
 void to_json(Json& json, const GroupCounts& counts);

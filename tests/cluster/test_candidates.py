@@ -118,7 +118,8 @@ def test_a_promotion_accepts_a_lasting_drop_of_the_metric(shared_cluster, tmp_pa
         model.commit(rows, *FRACTION_GATE)
     rescaled = rows.assign(value=20 * rows.value)
     promote(shared_cluster, model.expect_refusal("metric_drop", rescaled, *FRACTION_GATE))
-    assert get_check(model.commit(rescaled, *FRACTION_GATE), "metric_drop")["value"] == 0
+    check = get_check(model.commit(rescaled, *FRACTION_GATE), "metric_drop")
+    assert check["value"] == pytest.approx(0, abs=1e-5)
 
 
 def test_only_the_newest_candidate_is_kept_until_a_version_or_a_deletion(start_cluster):

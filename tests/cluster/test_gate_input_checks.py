@@ -40,7 +40,12 @@ def test_a_first_version_skips_its_checks_and_the_next_reports_them(shared_clust
         "metric_drop": pytest.approx(0.25, abs=0.05),
     }
     assert second["checks"] == [
-        {"name": name, "value": 0, "threshold": threshold, "outcome": "passed"}
+        {
+            "name": name,
+            "value": pytest.approx(0, abs=1e-5),
+            "threshold": threshold,
+            "outcome": "passed",
+        }
         for name, threshold in thresholds.items()
     ]
     text = shared_cluster.run("job", "status", second["job_id"]).stdout

@@ -230,13 +230,13 @@ def test_the_metric_is_compared_with_the_median_of_equally_validated_versions(mo
     rows = create_log("plays")
     options = ["--objective=plays", "--validation-fraction=0.2"]
     metrics = [
-        model.commit(rows, *options, f"--epochs={epochs}")["validation"]["ndcg_at_10"]
+        model.commit(rows, *options, f"--epochs={epochs}")["validation"]["recall_at_20"]
         for epochs in (1, 2, 6)
     ]
     model.commit(rows, "--objective=plays", "--validation-fraction=0.3")
     status = model.commit(rows, *options, "--max-regression=0.5")
-    expected = 1 - status["validation"]["ndcg_at_10"] / np.median(metrics)
-    assert get_check(status, "metric_drop")["value"] == pytest.approx(expected)
+    expected = 1 - status["validation"]["recall_at_20"] / np.median(metrics)
+    assert get_check(status, "metric_drop")["value"] == pytest.approx(expected, abs=1e-4)
 
 
 @pytest.mark.parametrize(

@@ -71,7 +71,10 @@ def run_night(cluster, tmp_path):
         output = ["--output", tmp_path / "expected", "--overwrite"]
         expected = run_dsgd_json("train", *options, *TRAINING, *output)
         job = ["--model=m", "--wait", "--max-shrinkage=1", "--allow-empty-days", *submit_options]
-        status = cluster.run_json("submit", *options, *TRAINING, *job)
+        status = cluster.run_json("submit", *options, *TRAINING, *job, expected_exit_code=None)
+        if status["error"]:  # An older window needs a promotion.
+            assert status["error"].endswith("(check window_end)")
+            status |= cluster.run_json("model", "promote", "m", "--job", status["job_id"])
         reused_count = status["dataset"].pop("reused_partition_count")
         assert expected["dataset"].pop("reused_partition_count") == 0
         assert (status["digest"], status["dataset"]) == (expected["digest"], expected["dataset"])

@@ -73,6 +73,13 @@ class RestorationTest : public testing::Test {
     return status.at("digest").dump();
   }
 
+  // Returns the digest of the model that the gate has refused.
+  std::string WaitForCandidate(const std::string& id) {
+    for (Duration time{}; time < 100s && GetJobStatus(id).at("state") != "failed"; time += 1s)
+      cluster_.simulator.RunFor(1s);
+    return GetJobStatus(id).at("candidate").at("digest").dump();
+  }
+
   void PublishVersion(uint64_t version, const std::string& location) {
     const Json status = cluster_.WaitForTransfer(
         cluster_.SubmitTransfer({.model = "m", .version = version, .location = location}));
@@ -320,7 +327,7 @@ TEST_F(RestorationTest, TheGateDoesNotWaitForBlobsThatNoPublicationHas) {
   const std::string expected_digest = WaitForJob(SubmitJob("clean", /*is_warm_start=*/true));
   RemovePublishedPairs();
   EraseWorkers();
-  EXPECT_EQ(WaitForJob(SubmitJob("m", /*is_warm_start=*/true)), expected_digest);
+  EXPECT_EQ(WaitForCandidate(SubmitJob("m", /*is_warm_start=*/true)), expected_digest);
 }
 
 TEST_F(RestorationTest, TheGateComparesWithTheTrainedPairsOfThePublication) {
@@ -368,7 +375,7 @@ TEST_F(RestorationTest, AReaderDoesNotWaitForTheBackoffOfAnEndedOutage) {
   WaitForJob(SubmitJob("next", /*is_warm_start=*/true));
 }
 
-TEST_F(RestorationTest, TheGateSkipsItsComparisonIfOnlyTheTrainedPairsAreLost) {
+TEST_F(RestorationTest, TheGateKeepsACandidateIfOnlyTheTrainedPairsAreLost) {
   const auto set_epochs = [](JobRequest& request) { request.options.epochs = 100; };
   const std::string expected_digest =
       WaitForJob(SubmitJob("clean", /*is_warm_start=*/true, set_epochs));
@@ -379,8 +386,24 @@ TEST_F(RestorationTest, TheGateSkipsItsComparisonIfOnlyTheTrainedPairsAreLost) {
   ASSERT_EQ(GetJobStatus(id).at("state"), "training");
   EXPECT_THAT(GetClusterWarnings(), HasSubstr("m@1 can be read, but"));
   cluster_.cluster.EndTerm({});
-  EXPECT_EQ(WaitForJob(id), expected_digest);
-  EXPECT_EQ(GetRegressionOutcome(id), "skipped");
+  EXPECT_EQ(WaitForCandidate(id), expected_digest);
+  EXPECT_EQ(GetRegressionOutcome(id), "failed");
+}
+
+TEST_F(RestorationTest, TheGateWaitsForADeadHolderOfTheTrainedPairs) {
+  const std::vector<std::string>& names = cluster_.cluster.worker_names;
+  const auto images = EraseTrainedPairs();
+  const auto holder = std::ranges::find_if(names, [&](const std::string& name) {
+    return images.at(name).size() > cluster_.cluster.nodes.at(name).disk.GetDurableImage().size();
+  });
+  ASSERT_NE(holder, names.end());
+  cluster_.StopWorker(*holder);
+  const std::string id = SubmitJob("m", /*is_warm_start=*/true);
+  cluster_.simulator.RunFor(200s);
+  cluster_.cluster.nodes.at(*holder).disk.RestoreImage(images.at(*holder));
+  cluster_.StartWorker(*holder);
+  WaitForJob(id);
+  EXPECT_EQ(GetRegressionOutcome(id), "passed");
 }
 
 TEST_F(RestorationTest, TheGateUsesTrainedPairsThatReturnSoon) {

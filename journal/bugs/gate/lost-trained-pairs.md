@@ -18,4 +18,6 @@ Losing the shards too needed no operator.
 
 **Cost.** If the three holders of such a blob are away for a minute while every shard has a copy, one job is not compared.
 
-**Tests.** `RestorationTest.TheGateSkipsItsComparisonIfOnlyTheTrainedPairsAreLost` and `TheGateUsesTrainedPairsThatReturnSoon`.
+The skip has since become [a failure with a candidate](calendars-switch-checks-off.md).
+
+**Tests.** `RestorationTest.TheGateKeepsACandidateIfOnlyTheTrainedPairsAreLost` and `TheGateUsesTrainedPairsThatReturnSoon`.

@@ -20,8 +20,9 @@ namespace dsgd {
 namespace {
 
 constexpr Duration kJobTickInterval = std::chrono::milliseconds(200);
-// The time for the holders of a baseline's trained pairs to restart.
+// The time for running workers to report a baseline's trained pairs, and for dead ones to return.
 constexpr Duration kTrainedPairTimeout = std::chrono::minutes(1);
+constexpr Duration kTrainedPairHolderTimeout = std::chrono::minutes(15);
 constexpr size_t kMaxErrorBytes = 4096;
 constexpr const char* kSequenceKey = "catalog/job_sequence";
 
@@ -44,6 +45,7 @@ JobQueue::JobQueue(const CoordinatorContext& context, Scheduler& scheduler,
       versions_(versions),
       transfers_(transfers),
       history_(context.store, snapshot),
+      gate_histories_(context.store, versions, snapshot),
       on_job_stopped_(std::move(on_job_stopped)) {
   transfers_.SetJobFilter(
       [this](const std::string& id) { return history_.GetJobs().contains(id); });
@@ -364,8 +366,8 @@ void JobQueue::StartNextJob() {
                         run_scope_.Bind([this, stored_state] { CreateRun(stored_state); }));
 }
 
-// If no publication can restore the trained pairs, the gate skips its comparison, as for an
-// imported version. The decision is stored, since the job's segments lack them.
+// Without the trained pairs the gate's comparison fails, and the job leaves a candidate. The
+// decision is stored, since the job's segments lack them.
 void JobQueue::SkipLostTrainedPairs() {
   const auto since = std::exchange(trained_pairs_missing_since_, std::nullopt);
   if (!run_ || run_->GetWait().cause != JobWait::kMissingShard) return;
@@ -373,7 +375,9 @@ void JobQueue::SkipLostTrainedPairs() {
   if (!sources_.LacksOnlyTrainedPairs(job)) return;
   const TimePoint now = context_.loop.GetTime();
   trained_pairs_missing_since_ = since.value_or(now);
-  if (now - since.value_or(now) < kTrainedPairTimeout) return;
+  const Duration waited_time = now - *trained_pairs_missing_since_;
+  if (waited_time < kTrainedPairHolderTimeout && run_->HasAbsentWorkers()) worker_absent_at_ = now;
+  if (std::min(waited_time, now - worker_absent_at_) < kTrainedPairTimeout) return;
   spdlog::warn("{} continues without the trained pairs of version {}, which have no copy", job.id,
                job.compared_version.value());
   JobSources::SkipTrainedPairs(job);

@@ -110,7 +110,8 @@ class JobQueue {
   VersionCatalog& versions_;
   TransferQueue& transfers_;
   JobHistory history_;
-  JobSources sources_{versions_, transfers_.GetRestorer(), context_.blobs};
+  GateHistoryStore gate_histories_;
+  JobSources sources_{versions_, transfers_.GetRestorer(), context_.blobs, gate_histories_};
   std::function<void()> on_job_stopped_;
   std::map<uint64_t, Job> queue_;  // By sequence.
   uint64_t last_sequence_ = 0;
@@ -119,6 +120,7 @@ class JobQueue {
   // Set while the run waits for its baseline's trained pairs, and for none of that version's
   // shards.
   std::optional<TimePoint> trained_pairs_missing_since_;
+  TimePoint worker_absent_at_;  // The last time during that wait at which a worker was dead.
   // A run that has reported its result. It cannot be destroyed inside that callback.
   std::unique_ptr<JobRun> finished_run_;
   std::optional<ShardWait>

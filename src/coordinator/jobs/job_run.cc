@@ -114,6 +114,8 @@ class JobRun::State {
     return {reason.empty() ? JobWait::kNone : JobWait::kTransfer, std::move(reason)};
   }
 
+  bool HasAbsentWorkers() const { return monitor_.CountAbsentWorkers() > 0; }
+
   JobStatus GetStatus() const {
     const auto& pass = attempt_->passes.GetPass();
     JobStatus status =
@@ -638,6 +640,8 @@ void JobRun::SetSuspensionRequested(bool is_requested) {
 bool JobRun::IsSuspensionRefused() const { return state_->IsSuspensionRefused(); }
 
 JobWait JobRun::GetWait() const { return state_->GetWait(); }
+
+bool JobRun::HasAbsentWorkers() const { return state_->HasAbsentWorkers(); }
 
 bool JobRun::IsTraining() const { return !IsBeforeTraining(state_->GetState()); }
 

@@ -67,6 +67,7 @@ class JobRun {
 
   bool IsTraining() const;  // Or committing.
   JobWait GetWait() const;
+  bool HasAbsentWorkers() const;  // Dead ones that may still return.
 
   // Returns the id under which workers store the segments; empty during ingest.
   const std::string& GetDatasetId() const;

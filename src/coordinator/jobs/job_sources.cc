@@ -4,8 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "coordinator/catalog/recent_metrics.h"
-
 namespace dsgd {
 namespace {
 
@@ -15,9 +13,9 @@ constexpr const char* kLacksTrainedPairsField = "lacks_trained_pairs";  // Of Qu
 
 bool JobSources::SelectVersions(QueuedJob& job) const {
   auto& warm_start = job.request.warm_start;
-  const auto recent_metrics = ListRecentMetrics(versions_, job.request);
-  if (!recent_metrics || (warm_start && !versions_.RequestManifest(
-                                            warm_start->model, warm_start->version.value_or(0)))) {
+  if ((warm_start &&
+       !versions_.RequestManifest(warm_start->model, warm_start->version.value_or(0))) ||
+      !histories_.RecordVersions(job.request.model)) {
     return false;
   }
   // A model's first job starts cold, so that the same request serves every night.
@@ -38,8 +36,6 @@ bool JobSources::SelectVersions(QueuedJob& job) const {
   if (newest != nullptr && job.request.quality_gate.max_regression)
     job.compared_version = newest->number;
   job.baseline = DescribeBaseline(job);
-  if (job.compared_version) job.baseline["recent_metrics"] = recent_metrics->overall;
-  if (!recent_metrics->groups.empty()) job.baseline["group_baselines"] = recent_metrics->groups;
   job.is_started = true;
   return true;
 }
@@ -80,9 +76,11 @@ JobRunSpec JobSources::CreateRunSpec(const QueuedJob& job) const {
     if (job.compared_version) {
       spec.gate.previous->shards = GetPinnedVersion(job.request.model, job.compared_version).shards;
       spec.gate.previous->trained_pair_blobs = ListTrainedPairBlobs(job);
+      spec.gate.previous->is_imported =
+          IsImported(GetPinnedVersion(job.request.model, job.compared_version));
     }
-    spec.gate.recent_metrics = baseline.value("recent_metrics", std::vector<double>());
-    spec.gate.group_baselines = baseline.value("group_baselines", GroupBaselines());
+    spec.gate.history = histories_.GetHistory(job.request.model, spec.gate.previous->number,
+                                              spec.gate.previous->metadata);
     spec.gate.window = TimeWindow::FromOptions(job.request.input);
     const InputOptions ratings = GetRatingsOptions(job.request.input);
     spec.gate.has_timed_ratings = !ratings.inputs.empty() && ratings.time_column;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/catalog/gate_history_store.h"
 #include "coordinator/jobs/job_run.h"
 #include "coordinator/jobs/queued_job.h"
 #include "coordinator/transfer/version_restorer.h"
@@ -13,8 +14,9 @@ namespace dsgd {
 
 class JobSources {
  public:
-  JobSources(VersionCatalog& versions, VersionRestorer& restorer, const BlobDirectory& blobs)
-      : versions_(versions), restorer_(restorer), blobs_(blobs) {}
+  JobSources(VersionCatalog& versions, VersionRestorer& restorer, const BlobDirectory& blobs,
+             GateHistoryStore& histories)
+      : versions_(versions), restorer_(restorer), blobs_(blobs), histories_(histories) {}
 
   // Decides the versions and sets is_started. Returns false, and leaves `job` unchanged, until the
   // catalog has read their manifests. Throws Error if the warm start's version does not exist.
@@ -40,6 +42,7 @@ class JobSources {
   VersionCatalog& versions_;
   VersionRestorer& restorer_;
   const BlobDirectory& blobs_;
+  GateHistoryStore& histories_;
 };
 
 }  // namespace dsgd

@@ -11,7 +11,8 @@
 
 #include "ingest/shuffle/rating_group.h"
 #include "ingest/shuffle/shuffle.pb.h"
-#include "model/user_groups.h"
+#include "ingest/shuffle/stripe_builder.h"
+#include "model/dataset.h"
 
 namespace dsgd::shuffle {
 
@@ -22,6 +23,13 @@ void MergeGroupCounts(const proto::ingest::Totals& totals, proto::ingest::Totals
 
 // Returns DatasetSummary::groups. Throws kInvalidInput if there are groups, but all are empty.
 std::vector<GroupCounts> SummarizeGroups(const proto::ingest::Totals& totals);
+
+// Sets the HeldOutTotals of `totals`. Each UserTraits::group must be a GroupIndex.
+void CountHeldOutPairs(const StripeGroups& stripe, const StripeContext& context,
+                       proto::ingest::Totals& totals);
+// Sets the HeldOutCounts of `summary`, whose input has `held_out_count` held-out pairs.
+void SummarizeHeldOutPairs(const proto::ingest::Totals& totals, uint64_t held_out_count,
+                           DatasetSummary& summary);
 
 // Maps UserTraits::group to a GroupIndex. It borrows its arguments, and is not thread-safe.
 class GroupIndexer {

@@ -113,12 +113,14 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
     return FindRatedStop(id, item_table, *previous.items, routes, context.GetKey(Side::kItems));
   });
   IndexUserGroups(previous.users, facts.summary, context);
-  if (facts.holdout) {
-    context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
-      for (RatingGroup& group : previous.users.groups[index])
-        TrainUnsampledPairs(*facts.holdout, stripe_context.is_new_item, group);
-    });
-  }
+  context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
+    Totals totals;
+    CountHeldOutPairs(previous.users.groups[index], stripe_context, totals);
+    context.AddTotals(totals);
+    if (!facts.holdout) return;
+    for (RatingGroup& group : previous.users.groups[index])
+      TrainUnsampledPairs(*facts.holdout, stripe_context.is_new_item, group);
+  });
   Buffer trained_pairs = context.spec.keeps_trained_pairs
                              ? SampleTrainedPairs(previous.users, facts.summary, context)
                              : Buffer();
@@ -177,6 +179,7 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
                         std::move(previous.segment)};
   InputFacts& facts = result.facts;
   SummarizeStripes(input.totals, facts.summary);
+  SummarizeHeldOutPairs(input.totals, facts.held_out_count, facts.summary);
   // A sampled holdout trains the pairs that it cannot validate.
   facts.summary.unknown_validation_count =
       facts.holdout ? 0 : facts.held_out_count - facts.summary.validation_count;

@@ -207,7 +207,8 @@ TEST_F(VersionCatalogTest, AJobThatWaitsForAManifestHasSelectedNoWarmStart) {
   QueuedJob job{.request = {.model = "m"}};
   job.request.warm_start = {.model = "m"};
   job.request.quality_gate.max_regression = 0.05;
-  ASSERT_FALSE(JobSources(leader.versions, restorer, leader.blobs).SelectVersions(job));
+  GateHistoryStore histories(leader.store, leader.versions, leader.snapshot);
+  ASSERT_FALSE(JobSources(leader.versions, restorer, leader.blobs, histories).SelectVersions(job));
   EXPECT_EQ(job.request.warm_start.value().version, std::nullopt);
 }
 

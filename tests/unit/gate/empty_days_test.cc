@@ -49,6 +49,29 @@ TEST(EmptyDaysTest, LetsOldDaysExpireUnlessTheWindowIncludesThem) {
               IsEmpty());
 }
 
+TEST(EmptyDaysTest, FindsDaysThatNeverArrive) {
+  const std::vector<uint64_t> previous = {900, 900, 900};
+  EXPECT_THAT(CompareDayCounts({900, 900, 900, 0, 900}, previous), ElementsAre("1970-01-04"));
+  EXPECT_THAT(
+      CompareDayCounts({900, 900, 900, 300, 50}, previous, {.until = 6 * kMicrosecondsPerDay}),
+      ElementsAre("1970-01-05", "1970-01-06"));
+}
+
+TEST(EmptyDaysTest, ExpectsNoRowsOnAWeekdayThatUsuallyHasNone) {
+  EXPECT_THAT(CompareDayCounts({900, 0, 900, 900, 900, 900, 900, 900, 0, 0, 900},
+                               {900, 0, 900, 900, 900, 900, 900, 900}),
+              ElementsAre("1970-01-10"));
+}
+
+TEST(EmptyDaysTest, AllowsAFeedToLagAsItDidBefore) {
+  const auto find_empty_days = [](const std::vector<uint64_t>& current) {
+    return FindEmptyDays(CreateDayCounts(current), CreateDayCounts({900, 900}),
+                         {.until = 5 * kMicrosecondsPerDay}, 3 * kMicrosecondsPerDay);
+  };
+  EXPECT_THAT(find_empty_days({900, 900, 900, 900}), IsEmpty());
+  EXPECT_THAT(find_empty_days({900, 900, 900}), ElementsAre("1970-01-04"));
+}
+
 TEST(EmptyDaysTest, IgnoresDaysThatWereNotRecorded) {
   DayCounts current = CreateDayCounts({0, 900});
   current[kEarlierDaysKey] = 900;

@@ -1,10 +1,12 @@
 #include "gate/quality_gate.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <cmath>
+#include <nlohmann/json.hpp>
 
 #include "gate/metric_checks.h"
 
@@ -22,13 +24,23 @@ class QualityGateTest : public testing::Test {
  protected:
   std::vector<GateCheck> RunChecks(double value, double previous_value,
                                    double standard_error = 0.001) const {
-    return gate.CheckModel(dataset,
-                           {.validation = {{GetGatedMetricName(gate.options.objective), value}}},
+    return gate.CheckModel(dataset, CreateProgress(value),
                            ModelComparison{.user_count = 8000,
                                            .value = value,
                                            .previous_value = previous_value,
                                            .regression_standard_error = standard_error,
                                            .known_pair_count = 9000});
+  }
+
+  static TrainingProgress CreateProgress(double value) {
+    return {.validation = {{"ndcg_at_10", value}, {"recall_at_20", value}, {"rmse", value}}};
+  }
+
+  GateHistory CreateHistory(const std::vector<double>& metrics) const {
+    GateHistory history;
+    for (const double metric : metrics)
+      history.push_back(VersionRecord::Create(options, {}, dataset, CreateProgress(metric)));
+    return history;
   }
 
   static GateCheck FindCheck(const std::vector<GateCheck>& checks, const std::string& name) {
@@ -45,7 +57,7 @@ class QualityGateTest : public testing::Test {
   QualityGate gate{.limits = {.max_regression = 0.02, .max_lost_pairs = 1},
                    .options = options,
                    .previous = PreviousVersion{7, {.options = options, .dataset = dataset}},
-                   .recent_metrics = {0.1}};
+                   .history = CreateHistory({0.1})};
 };
 
 TEST_F(QualityGateTest, ShrinkageLimitsUsersAndItemsSeparately) {
@@ -101,7 +113,7 @@ TEST_F(QualityGateTest, OnlyAnUnchangedJobGetsTheAllowanceForItsRefit) {
 }
 
 TEST_F(QualityGateTest, RowsThatDefeatBothModelsFailAgainstTheMedian) {
-  gate.recent_metrics = {0.3, 0.01, 0.1};
+  gate.history = CreateHistory({0.3, 0.01, 0.1});
   EXPECT_FALSE(DescribeRefusal(RunChecks(0.081, 0.081)));
   for (const double value : {0.079, 0.002, std::nan("")})
     EXPECT_EQ(FindCheck(RunChecks(value, value), "metric_drop").outcome, kFailed);
@@ -110,14 +122,13 @@ TEST_F(QualityGateTest, RowsThatDefeatBothModelsFailAgainstTheMedian) {
 TEST_F(QualityGateTest, TooFewUsersAreSkippedOnlyIfTheVersionHadFewToo) {
   dataset.sampled_user_count = 20;
   EXPECT_EQ(FindCheck(RunChecks(0.1, 0.1), "metric_drop").outcome, kFailed);
-  gate.previous->metadata.dataset.sampled_user_count = 30;
+  gate.history = CreateHistory({0.1});
   EXPECT_EQ(FindCheck(RunChecks(0.1, 0.1), "metric_drop").outcome, kSkipped);
 }
 
 TEST_F(QualityGateTest, AComparisonWithoutPairsFails) {
   const GateCheck check =
-      FindCheck(gate.CheckModel(dataset, {.validation = {{"ndcg_at_10", 0.1}}}, ModelComparison()),
-                "regression");
+      FindCheck(gate.CheckModel(dataset, CreateProgress(0.1), ModelComparison()), "regression");
   EXPECT_EQ(check.outcome, kFailed);
   EXPECT_FALSE(check.value);
 }
@@ -125,20 +136,45 @@ TEST_F(QualityGateTest, AComparisonWithoutPairsFails) {
 TEST_F(QualityGateTest, AVersionWithoutBaselineDataSkipsChecksWithAWarning) {
   gate.limits.max_lost_pairs.reset();
   EXPECT_FALSE(gate.NeedsComparison());
-  const auto checks = gate.CheckModel(dataset, {.validation = {{"ndcg_at_10", 0.1}}}, {});
+  const auto checks = gate.CheckModel(dataset, CreateProgress(0.1), {});
   EXPECT_FALSE(DescribeRefusal(checks));
   EXPECT_THAT(gate.ListWarnings(checks),
               ElementsAre(HasSubstr("skipped regression"), HasSubstr("skipped lost_pairs")));
 }
 
-TEST(ValidationMethodTest, DependsOnTheLengthOfTheHeldOutPeriodButNotItsDate) {
-  const auto get_method = [](const char* validation_after, const char* until) {
-    return ValidationMethod::FromOptions(
-        {}, {{"validation_after", validation_after}, {"until", until}});
+TEST_F(QualityGateTest, AVersionThatLostItsTrainedPairsFailsUnlessItWasImported) {
+  gate.previous->metadata.dataset.pair_sample = "AAAAAAAA";
+  const auto get_outcome = [&] {
+    return FindCheck(gate.CheckModel(dataset, CreateProgress(0.1), {}), "regression").outcome;
   };
-  EXPECT_EQ(get_method("2027-03-01", "2027-03-02"),
-            get_method("2027-03-27T00:00:00+01:00", "2027-03-28T00:00:00+02:00"));
-  EXPECT_NE(get_method("2027-03-01", "2027-03-02"), get_method("2027-03-01", "2027-03-08"));
+  EXPECT_EQ(get_outcome(), kFailed);
+  gate.previous->is_imported = true;
+  EXPECT_EQ(get_outcome(), kSkipped);
+}
+
+TEST_F(QualityGateTest, APromotionLowersTheBaselineButNeverRaisesIt) {
+  const auto get_baseline = [&](double promoted_metric) {
+    GateHistory history = CreateHistory({0.2, 0.2, 0.2, promoted_metric});
+    history.back().is_accepted_by_user = true;
+    return ComputeBaseline(history, history.back().method).all_users.metric;
+  };
+  EXPECT_EQ(get_baseline(0.1), 0.1);
+  EXPECT_EQ(get_baseline(0.4), 0.2);
+}
+
+TEST(GateHistoryTest, HasOneRecordPerDayAndABoundedSize) {
+  VersionRecord record;
+  for (size_t group = 0; group < kMaxGroupCount; ++group) {
+    record.groups[fmt::format("{:064}", group)] = {1.0 / 3, 2048, 1e8 / 3, 2.0 / 3, 1e8};
+  }
+  GateHistory history;
+  for (record.number = 0; record.number < 40; ++record.number) {
+    record.last_day = record.number / 2 * kMicrosecondsPerDay;
+    AppendRecord(record, history);
+  }
+  EXPECT_EQ(history.size(), kMaxHistoryLength);
+  EXPECT_EQ(history.front().number, 27);
+  EXPECT_LT(Json(history).dump().size(), 220'000);
 }
 
 }  // namespace

@@ -1,0 +1,200 @@
+// journal/design/quality-gate.md has the measured false alarms.
+#include "gate/history_checks.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <string>
+
+#include "gate/check_results.h"
+#include "gate/empty_days.h"
+#include "gate/metric_checks.h"
+#include "model/objectives/objective.h"
+
+namespace dsgd {
+namespace {
+
+constexpr double kMinUserCount = 30;  // The noise is itself too uncertain on fewer.
+constexpr double kMaxUnknownRowShare = 0.15;
+// The version's metric as a share of that of a sampled holdout, unless the history has one.
+constexpr double kDefaultVersionShare = 0.9;
+// What a day of age costs a version's metric, besides the turnover of the items.
+constexpr double kDailyDrift = 0.01;
+// The version is scored on the items that it has, so only those that have lost their audience cost.
+constexpr double kMetricTurnoverExponent = 0.25;
+constexpr const char* kNoHistoryReason =
+    "no recent version with this validation method has the data";
+constexpr const char* kAdvice = "check the newest rows of the input";
+
+struct Slice {
+  std::string name_suffix;
+  std::string subject;  // For messages.
+  double noise_multiple = 0;
+  SliceRecord job;
+  SliceRecord baseline;
+  PreviousScore version;
+};
+
+class HistoryChecker {
+ public:
+  HistoryChecker(const QualityGate& gate, const DatasetSummary& dataset,
+                 const VersionRecord& baseline)
+      : gate_(gate),
+        objective_(gate.options.objective),
+        is_ranked_(IsValidatedByRanking(objective_)),
+        holds_out_later_rows_(baseline.method.holds_out_later_rows),
+        version_share_(dataset.holdout_user_fraction > 0
+                           ? baseline.previous_version_share.value_or(kDefaultVersionShare)
+                           : 1),
+        age_days_(ComputeAgeDays(gate, dataset)) {}
+
+  void AddChecks(const Slice& slice, std::vector<GateCheck>& checks) const {
+    checks.push_back(CheckMetricDrop(slice));
+    if (holds_out_later_rows_ && slice.job.known_pair_share)
+      checks.push_back(CheckUnknownRows(slice));
+    if (holds_out_later_rows_ && is_ranked_ && slice.version.user_count > 0)
+      checks.push_back(CheckNewestRows(slice));
+  }
+
+ private:
+  // Returns by how many days the version is further from the held-out rows than on a regular night.
+  static double ComputeAgeDays(const QualityGate& gate, const DatasetSummary& dataset) {
+    const double extra_days = std::max(CountHeldOutDays(gate.window) - 1, 0.0) / 2;
+    if (!gate.previous || !dataset.first_validation_time) return extra_days;
+    const std::optional<RowTime> version_end = gate.previous->metadata.dataset.last_row_time;
+    if (!version_end || *version_end >= *dataset.first_validation_time) return extra_days;
+    const int64_t day_count =
+        (*dataset.first_validation_time - *version_end - 1) / kMicrosecondsPerDay;
+    return extra_days + static_cast<double>(day_count);
+  }
+
+  // Returns the share of the held-out pairs that the version's age leaves it of those that it would
+  // know on a regular night.
+  double ComputeRetention(const Slice& slice, double turnover_exponent = 1) const {
+    return std::pow(std::pow(slice.baseline.known_pair_share.value_or(1), turnover_exponent) *
+                        (1 - kDailyDrift),
+                    age_days_);
+  }
+
+  // `metric` is of `user_count` users, and should be `expected`, which is derived from the
+  // baseline.
+  GateCheck CompareMetric(const Slice& slice, const char* name, double metric, double user_count,
+                          double expected, const std::string& message) const {
+    const double baseline_count = slice.baseline.user_count.value_or(user_count);
+    const double median_count =
+        baseline_count * std::max(1.0, static_cast<double>(gate_.history.size()) / 2);
+    const double noise = slice.noise_multiple / kSignificantStandardErrors *
+                         std::hypot(BoundMetricNoise(objective_, expected, ToCount(user_count)),
+                                    BoundMetricNoise(objective_, expected, ToCount(median_count)));
+    const GateCheck check{
+        .name = name + slice.name_suffix,
+        .threshold = std::max({kMaxMetricDrop, *gate_.limits.max_regression, noise})};
+    const bool is_group = !slice.name_suffix.empty();
+    if ((is_group && std::min(baseline_count, 4 * user_count) < kMinUserCount) ||
+        (is_ranked_ && noise >= 1)) {
+      return SkipCheck(check, kSmallGroupReason);
+    }
+    return DecideCheck(
+        check, ComputeRelativeLoss(objective_, metric, expected),
+        fmt::format("{} {} {:.4g} for {} instead of about {:.4g}; {}", message,
+                    GetRecordedMetricName(objective_), metric, slice.subject, expected, kAdvice));
+  }
+
+  static uint64_t ToCount(double count) { return static_cast<uint64_t>(count); }
+
+  GateCheck CheckMetricDrop(const Slice& slice) const {
+    const GateCheck check{.name = "metric_drop" + slice.name_suffix, .threshold = kMaxMetricDrop};
+    if (!gate_.previous) return SkipCheck(check, kNoVersionReason);
+    if (!slice.baseline.metric) return SkipCheck(check, kNoHistoryReason);
+    const double user_count = slice.job.user_count.value_or(0);
+    const double usual_count = slice.baseline.user_count.value_or(user_count);
+    if (!slice.job.metric || user_count <= kMaxEmptyDayShare * usual_count) {
+      if (usual_count < kMinUserCount) return SkipCheck(check, kSmallGroupReason);
+      // These options accept that rows are missing, but not that they are unknown.
+      if (gate_.limits.allows_empty_days || gate_.limits.max_shrinkage >= 1)
+        return SkipCheck(check, "the job allows missing rows");
+      return FailUndecidedCheck(
+          check, fmt::format("only {} of {} have usable validation rows, instead of about {}; {}",
+                             user_count, slice.subject, usual_count, kAdvice));
+    }
+    const double sample_size = std::max(user_count, usual_count / 4);
+    return CompareMetric(slice, "metric_drop", *slice.job.metric, sample_size,
+                         *slice.baseline.metric, "the job has");
+  }
+
+  // A release or a launch adds unknown pairs, and a holiday removes known ones. Only wrong ids turn
+  // the ones into the others. Pairs count as unknown if the version lacks their item, since the job
+  // may have learned a wrong id from the days that were refused.
+  GateCheck CheckUnknownRows(const Slice& slice) const {
+    GateCheck check{.name = "unknown_rows" + slice.name_suffix, .threshold = kMaxUnknownRowShare};
+    if (!gate_.previous) return SkipCheck(check, kNoVersionReason);
+    const SliceRecord& baseline = slice.baseline;
+    if (!baseline.known_pair_share || !baseline.known_pair_rate || !baseline.user_count)
+      return SkipCheck(check, kNoHistoryReason);
+    if (*baseline.user_count < kMinUserCount) return SkipCheck(check, kSmallGroupReason);
+    check.threshold =
+        std::max(check.threshold, slice.noise_multiple / std::sqrt(*baseline.user_count));
+    // The prior of kMinUserCount pairs matters if few of the slice's users are compared.
+    const double version_share =
+        (static_cast<double>(slice.version.known_pair_count) + kMinUserCount) /
+        (static_cast<double>(slice.version.pair_count) + kMinUserCount);
+    const double share = version_share * slice.job.known_pair_share.value_or(1);
+    const double rate = version_share * slice.job.known_pair_rate.value_or(0);
+    const double kept_share =
+        std::max(share / *baseline.known_pair_share, rate / *baseline.known_pair_rate);
+    return DecideCheck(
+        check, std::max(0.0, 1 - kept_share / ComputeRetention(slice)),
+        fmt::format("version {} lacks the user or item of {:.3g}% of the held-out pairs of {}, "
+                    "instead of about {:.3g}%; check the ids in the newest rows of the input",
+                    gate_.previous->number, 100 * (1 - share), slice.subject,
+                    100 * (1 - *baseline.known_pair_share * ComputeRetention(slice))));
+  }
+
+  // A job learns exchanged ids from the days that were refused, and with a sampled holdout from the
+  // other users, so its own metric may not drop. The version has never seen them, so its metric
+  // does.
+  GateCheck CheckNewestRows(const Slice& slice) const {
+    if (!slice.baseline.metric)
+      return SkipCheck({.name = "newest_rows" + slice.name_suffix, .threshold = kMaxMetricDrop},
+                       kNoHistoryReason);
+    return CompareMetric(
+        slice, "newest_rows", slice.version.metric, static_cast<double>(slice.version.user_count),
+        *slice.baseline.metric * version_share_ * ComputeRetention(slice, kMetricTurnoverExponent),
+        fmt::format("on this job's validation rows, version {} has", gate_.previous->number));
+  }
+
+  const QualityGate& gate_;
+  const Objective objective_;
+  const bool is_ranked_;
+  const bool holds_out_later_rows_;
+  const double version_share_;
+  const double age_days_;
+};
+
+}  // namespace
+
+void AddHistoryChecks(const QualityGate& gate, const DatasetSummary& dataset,
+                      const TrainingProgress& progress,
+                      const std::optional<ModelComparison>& comparison,
+                      std::vector<GateCheck>& checks) {
+  if (!gate.limits.max_regression || dataset.validation_count == 0) return;
+  VersionRecord job = VersionRecord::Create(gate.options, gate.window, dataset, progress);
+  VersionRecord baseline = ComputeBaseline(gate.history, job.method);
+  const HistoryChecker checker(gate, dataset, baseline);
+  ModelComparison scores = comparison.value_or(ModelComparison());
+  checker.AddChecks({"", "all users", kSignificantStandardErrors, job.all_users, baseline.all_users,
+                     scores.previous_score},
+                    checks);
+  if (baseline.groups.empty()) return;  // The check "groups" has been skipped.
+  scores.previous_group_scores.resize(dataset.groups.size());
+  const double noise_multiple = GetNoiseMultiple(dataset.groups.size());
+  for (size_t index = 0; const GroupCounts& group : dataset.groups) {
+    checker.AddChecks({":" + group.name, fmt::format("the users of group {:?}", group.name),
+                       noise_multiple, job.groups[group.name], baseline.groups[group.name],
+                       scores.previous_group_scores[index++]},
+                      checks);
+  }
+}
+
+}  // namespace dsgd

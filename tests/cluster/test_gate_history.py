@@ -1,0 +1,136 @@
+"""No calendar, retention or damage takes away the evidence of the gate's checks."""
+
+import pandas as pd
+import pytest
+from support.gate_jobs import GatedModel, get_check, permute_ids, rename_ids
+from support.markets import create_groups, create_market_log, format_day
+
+GROUPS = create_groups({"BR": 5000, "DE": 4000, "JP": 1000})
+ROWS = create_market_log(GROUPS, 18)
+DAYS = (ROWS.time - ROWS.time.min()).dt.days
+IS_JP = ROWS.user_id.map(GROUPS.group) == "JP"
+HOLDOUTS = {"complete": "--validation-user-fraction=1", "sampled": "--validation-user-fraction=0.5"}
+
+
+class NightlyModel(GatedModel):
+    def list_options(self, last_day, held_out_day_count=1, epoch_count=4):
+        GROUPS.to_parquet(self.path.with_name("groups"), index=False)
+        days = {"since": -9, "validation-after": 1 - held_out_day_count, "until": 1}
+        return [
+            *(f"--{name}={format_day(last_day + offset)}" for name, offset in days.items()),
+            *("--objective=plays", f"--epochs={epoch_count}", "--time-column=time", "--refit"),
+            *("--user-groups", self.path.with_name("groups")),
+            *("--max-regression=0.05", "--keep-versions=1"),
+        ]
+
+    def commit_nights(self, rows, last_days, *options):
+        for last_day in last_days:
+            status = self.commit(rows, *self.list_options(last_day), *options)
+        return status
+
+    def promote(self, status):
+        self.cluster.run("model", "promote", self.name, "--job", status["job_id"])
+
+
+@pytest.fixture
+def model(shared_cluster, tmp_path):
+    return NightlyModel(shared_cluster, tmp_path / "rows")
+
+
+@pytest.fixture(params=list(HOLDOUTS))
+def holdout(request):
+    return HOLDOUTS[request.param]
+
+
+def replace_items(is_damaged, transform, share=1):
+    return ROWS.assign(item_id=ROWS.item_id.mask(is_damaged, transform(ROWS.item_id, share)))
+
+
+@pytest.mark.parametrize(
+    ("is_damaged", "check_name"),
+    [(ROWS.user_id % 10 < 4, "unknown_rows"), (IS_JP, "unknown_rows:JP")],
+    ids=["all", "market"],
+)
+def test_renamed_items_are_refused_until_their_repair(model, holdout, is_damaged, check_name):
+    model.commit_nights(ROWS, [10], holdout)
+    rows = replace_items(is_damaged & (DAYS > 10), rename_ids)
+    for day in (11, 12, 14):
+        model.expect_refusal(check_name, rows, *model.list_options(day), holdout)
+    assert model.commit_nights(ROWS, [15], holdout)["version"] == 2
+
+
+def test_a_market_without_validation_rows_is_no_small_group(model):
+    model.commit_nights(ROWS, [10])
+    rows = replace_items(IS_JP & (DAYS == 11), rename_ids)
+    model.expect_refusal("metric_drop:JP", rows, *model.list_options(11))
+
+
+def test_a_release_is_not_mistaken_for_wrong_ids(model, holdout):
+    model.commit_nights(ROWS, [10], holdout)
+    album = ROWS[DAYS == 11].assign(item_id=10**6 + ROWS.item_id % 10)
+    status = model.commit_nights(pd.concat([ROWS, album]), [11], holdout)
+    counts = status["dataset"]["held_out"]
+    assert counts["unknown_pair_count"] > 0.5 * counts["known_pair_count"]
+
+
+def test_exchanged_items_are_still_refused_after_the_job_has_learned_them(model, holdout):
+    model.commit_nights(ROWS, [9, 10], holdout)
+    rows = replace_items(DAYS > 10, permute_ids, 0.4)
+    model.expect_refusal("newest_rows", rows, *model.list_options(16), holdout)
+
+
+def test_the_night_after_a_skipped_one_is_checked(model, holdout):
+    model.commit_nights(ROWS, [10], holdout)
+    options = [*model.list_options(12, held_out_day_count=2), holdout]
+    model.expect_refusal("metric_drop", replace_items(DAYS > 10, permute_ids), *options)
+    model.commit(ROWS, *options)
+
+
+def test_the_night_after_a_promotion_is_checked(model):
+    model.commit_nights(ROWS, [10])
+    options = [*model.list_options(12, held_out_day_count=2), "--quality-threshold=1"]
+    model.promote(model.expect_refusal("quality_threshold", ROWS, *options))
+    model.expect_refusal(
+        "metric_drop", replace_items(DAYS > 12, permute_ids), *model.list_options(13)
+    )
+
+
+def test_the_history_outlasts_retention_and_a_restart(start_cluster, tmp_path):
+    model = NightlyModel(start_cluster(1, "--meta-nodes=1"), tmp_path / "rows")
+    option = "--trend-exponent=0"
+    first = model.commit(ROWS, *model.list_options(9, epoch_count=3), option)
+    model.commit_nights(ROWS, [10], option)
+    model.cluster.kill("meta-0")
+    model.cluster.restart_node("meta-0")
+    status = model.commit_nights(ROWS, [11], option)
+    expected = 1 - status["validation"]["recall_at_20"] / first["validation"]["recall_at_20"]
+    assert get_check(status, "metric_drop")["value"] == pytest.approx(expected, rel=1e-4)
+
+
+def test_an_older_window_must_be_promoted(model, holdout):
+    model.commit_nights(ROWS, [14], holdout)
+    status = model.expect_refusal("window_end", ROWS, *model.list_options(11), holdout)
+    assert get_check(status, "window_end")["value"] == 3
+    model.promote(status)
+    model.commit_nights(ROWS, [12], holdout)
+
+
+def test_a_busy_day_refuses_no_later_night(model):
+    rows = ROWS[~IS_JP | (DAYS == 11) | ((ROWS.user_id + DAYS) % 3 == 0)]
+    status = model.commit_nights(rows, [10, 11, 12])
+    assert get_check(status, "newest_users:JP")["outcome"] == "passed"
+
+
+def test_a_day_that_never_arrives_is_missing(model):
+    model.commit_nights(ROWS, [10])
+    status = model.expect_refusal("empty_days", ROWS[DAYS != 11], *model.list_options(12))
+    assert format_day(11) in status["error"]
+    model.promote(status)
+    model.commit_nights(ROWS[DAYS != 11], [13])
+
+
+def test_the_repair_of_a_promoted_day_commits(model):
+    model.commit_nights(ROWS, [10])
+    rows = replace_items((DAYS == 11) & (ROWS.user_id % 10 < 8), rename_ids)
+    model.promote(model.commit(rows, *model.list_options(11), expected_exit_code=1))
+    model.commit_nights(ROWS, [12])
