@@ -89,6 +89,16 @@ ACCEPTED_INPUTS = {
     },
     "Zstandard frames": ({"a": compress_zstd(CSV[:500]) + compress_zstd(CSV[500:])}, USERS, []),
     "bzip2 streams": ({"a": bz2.compress(CSV[:500]) + bz2.compress(CSV[500:])}, USERS, []),
+    "skippable Zstandard frame": (
+        {"a": b"\x53\x2a\x4d\x18\x04\0\0\0size" + compress_zstd(CSV)},
+        USERS,
+        [],
+    ),
+    "empty bzip2 streams": (
+        {"a": b"".join(map(bz2.compress, [b"", CSV[:500], b"", b"", CSV[500:], b""]))},
+        USERS,
+        [],
+    ),
     "empty bzip2 part": ({"a.bz2": bz2.compress(CSV), "b.bz2": bz2.compress(b"")}, USERS, []),
     "Protobuf's field numbers": (
         {f"part-{uuid.UUID(int=1)}-0": add_field_ids(TABLE, {"parquet.proto.class": "Play"})},

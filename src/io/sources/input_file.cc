@@ -1,8 +1,6 @@
 #include "io/sources/input_file.h"
 
 #include <arrow/buffer.h>
-#include <arrow/io/buffered.h>
-#include <arrow/io/compressed.h>
 
 #include <algorithm>
 #include <array>
@@ -31,6 +29,9 @@ constexpr auto kOtherFormats = std::to_array<OtherFormat>({
 arrow::Compression::type DetectCompression(std::string_view magic) {
   if (magic.starts_with("\x1f\x8b")) return arrow::Compression::GZIP;
   if (magic.starts_with("\x28\xB5\x2F\xFD")) return arrow::Compression::ZSTD;
+  // A skippable frame, which pzstd writes first, has a magic number from 0x184D2A50 to 0x184D2A5F.
+  if (magic.size() >= 4 && (magic[0] & 0xF0) == 0x50 && magic.substr(1, 3) == "\x2A\x4D\x18")
+    return arrow::Compression::ZSTD;
   // The block size is followed by the marker of a block, or of the end of the stream.
   if (magic.starts_with("BZh") && magic.size() > 4 &&
       (magic.substr(4).starts_with("1AY&SY") || magic.substr(4).starts_with("\x17rE8P\x90"))) {
@@ -88,27 +89,51 @@ TextStream::TextStream(const InputFile& file, uint64_t begin, uint64_t end)
   const bool is_compressed = file.format == FileFormat::kCompressedCsv;
   remaining_bytes_ = (is_compressed ? end : std::min(end, file.size)) - begin;
   const auto offset = static_cast<int64_t>(begin);
-  stream_ = stored_ = GetValueOrThrow(
+  stored_ = GetValueOrThrow(
       arrow::io::RandomAccessFile::GetStream(file.content, is_compressed ? 0 : offset,
                                              static_cast<int64_t>(file.size)),
       location_, kInvalid);
   if (!is_compressed) return;
-  codec_ = GetValueOrThrow(arrow::util::Codec::Create(file.compression), location_);
-  arrow::MemoryPool* pool = arrow::system_memory_pool();
-  // The decompressor reads 64 KB at a time, which is too little for an S3 request.
-  stored_ = GetValueOrThrow(arrow::io::BufferedInputStream::Create(kTextReadBytes, pool, stored_),
-                            location_, kInvalid);
-  stream_ = GetValueOrThrow(arrow::io::CompressedInputStream::Make(codec_.get(), stored_, pool),
-                            location_, kInvalid);
-  ThrowIfFailed(stream_->Advance(offset), location_, kInvalid);
+  const auto codec = GetValueOrThrow(arrow::util::Codec::Create(file.compression), location_);
+  decompressor_ = GetValueOrThrow(codec->MakeDecompressor(), location_);
+  std::string skipped(std::min<uint64_t>(begin, kTextReadBytes), '\0');
+  for (uint64_t position = 0; position < begin; position += skipped.size())
+    Decompress(std::span(skipped).first(std::min(skipped.size(), begin - position)));
+}
+
+// Arrow's CompressedInputStream does not reset its decompressor after an empty bzip2 stream.
+uint64_t TextStream::Decompress(std::span<char> output) {
+  uint64_t size = 0;
+  while (size < output.size()) {
+    if (pending_.empty()) {
+      compressed_ = GetValueOrThrow(stored_->Read(kTextReadBytes), location_, kInvalid);
+      pending_ = compressed_->span_as<uint8_t>();
+    }
+    if (decompressor_->IsFinished()) {
+      if (pending_.empty()) break;
+      ThrowIfFailed(decompressor_->Reset(), location_);
+    }
+    const auto result =
+        GetValueOrThrow(decompressor_->Decompress(std::ssize(pending_), pending_.data(),
+                                                  static_cast<int64_t>(output.size() - size),
+                                                  reinterpret_cast<uint8_t*>(output.data() + size)),
+                        location_, kInvalid);
+    if (result.bytes_read == 0 && result.bytes_written == 0 && !decompressor_->IsFinished())
+      throw Error(kInvalid, "{}: Truncated compressed stream", location_);
+    pending_ = pending_.subspan(result.bytes_read);
+    size += result.bytes_written;
+  }
+  return size;
 }
 
 bool TextStream::Read(uint64_t count, std::string& text) {
   const size_t old_size = text.size();
   const auto requested_size = static_cast<int64_t>(std::min(count, remaining_bytes_));
   text.resize(old_size + requested_size);
-  const uint64_t size =
-      GetValueOrThrow(stream_->Read(requested_size, text.data() + old_size), location_, kInvalid);
+  const uint64_t size = decompressor_
+                            ? Decompress(std::span(text).subspan(old_size))
+                            : GetValueOrThrow(stored_->Read(requested_size, text.data() + old_size),
+                                              location_, kInvalid);
   text.resize(old_size + size);
   remaining_bytes_ -= size;
   if (size < count && !text.empty() && !text.ends_with('\n')) text += '\n';
@@ -116,7 +141,7 @@ bool TextStream::Read(uint64_t count, std::string& text) {
 }
 
 uint64_t TextStream::GetStoredPosition() const {
-  return GetValueOrThrow(stored_->Tell(), location_, kInvalid);
+  return GetValueOrThrow(stored_->Tell(), location_, kInvalid) - pending_.size();
 }
 
 }  // namespace dsgd

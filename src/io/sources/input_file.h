@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -52,10 +53,14 @@ class TextStream {
   uint64_t GetStoredPosition() const;
 
  private:
+  // Returns the number of bytes, which is less than the size of `output` only at the file's end.
+  uint64_t Decompress(std::span<char> output);
+
   const std::string& location_;
-  std::unique_ptr<arrow::util::Codec> codec_;
   std::shared_ptr<arrow::io::InputStream> stored_;
-  std::shared_ptr<arrow::io::InputStream> stream_;
+  std::shared_ptr<arrow::util::Decompressor> decompressor_;  // Null for plain text.
+  std::shared_ptr<arrow::Buffer> compressed_;
+  std::span<const uint8_t> pending_;  // The part of compressed_ that is not yet decompressed.
   uint64_t remaining_bytes_ = 0;
 };
 
