@@ -21,6 +21,7 @@ struct LocalTrainingSpec {
   TrainingOptions options;
   InputOptions input;
   uint64_t memory_limit_bytes = UINT64_MAX;
+  bool allows_only_dislikes = false;  // As in IngestSpec.
   // For a warm start: the model's shards and its metadata.
   std::vector<Buffer> initial_shards;
   std::optional<ModelMetadata> warm_start_metadata;

@@ -99,7 +99,7 @@ class RefreshWriter {
   }
 
   std::shared_ptr<const SegmentData> IngestEvents() {
-    LocalTrainingSpec spec{.input = spec_.input};
+    LocalTrainingSpec spec{.input = spec_.input, .allows_only_dislikes = true};
     spec.warm_start_metadata = metadata_;  // For the check of an empty list of users.
     spec.options.objective = metadata_.options.objective;
     spec.options.rank = metadata_.options.rank;

@@ -201,6 +201,16 @@ def test_input_options_select_the_events(directory, tmp_path):
     assert set(read_rows(tmp_path / "refresh", "items")) == set(range(ITEM_COUNT, ITEM_COUNT + 10))
 
 
+def test_all_events_may_be_dislikes(directory, tmp_path):
+    dislikes = pd.DataFrame({"user_id": [1, 2], "item_id": [6, 7], "value": -1})
+    refresh_model(directory, dislikes, tmp_path / "alone")
+    play = pd.DataFrame({"user_id": [3], "item_id": 8, "value": 1})
+    refresh_model(directory, pd.concat([dislikes, play]), tmp_path / "beside")
+    alone, beside = (read_rows(tmp_path / name, "users") for name in ("alone", "beside"))
+    assert set(alone) == {1, 2}
+    assert all(np.array_equal(row, beside[user]) for user, row in alone.items())
+
+
 def test_a_text_id_widens_the_output(directory, tmp_path):
     events = pd.DataFrame({"user_id": ["0", "guest"], "item_id": [1, 3], "value": 1})
     result = refresh_model(directory, events, tmp_path / "refresh")

@@ -276,12 +276,6 @@ void SummarizeValues(const ValueBins& messages, ValueRange inliers, Objective ob
       summary.clipped_value_count += bin.count;
     }
   }
-  if (summary.dislike_count == summary.training_count) {
-    throw Error(ErrorCode::kInvalidInput,
-                "all {} training pairs have negative values, which are dislikes; a model of plays "
-                "needs positive ones",
-                summary.training_count);
-  }
   summary.value_mean = moments.mean;
   summary.value_stddev = std::sqrt(moments.squared_deviation_sum / moments.count);
   if (summary.clipped_value_count == 0) return;
