@@ -138,12 +138,19 @@ def load_table(directory: Any, table: str, metadata: dict[str, Any]) -> FactorTa
     return FactorTable(ids.to_numpy()[order], features, biases)
 
 
-def load_model(file_system: Any, allow_unverified: bool) -> Factors:
+def load_model(file_system: Any, name_pattern: str | None, allow_unverified: bool) -> Factors:
     """Load and verify the model in the root of `file_system`, or the one that latest.json names."""
     latest = None
     with contextlib.suppress(OSError):  # The read of model.json reports a real failure.
         latest = json.loads(read_file(file_system, "latest.json"))
-        file_system = pyarrow.fs.SubTreeFileSystem(latest["path"].rpartition("/")[2], file_system)
+    if latest:
+        name = latest["path"].rpartition("/")[2]
+        if name_pattern and name != name_pattern.replace("{version}", str(latest["version"])):
+            raise DsgdError(
+                f"nothing is published to {name_pattern}: latest.json names {name}, of another "
+                "pattern"
+            )
+        file_system = pyarrow.fs.SubTreeFileSystem(name, file_system)
     text = read_file(file_system, "model.json")
     metadata = json.loads(text)
     if "checksum" not in metadata and not allow_unverified:
@@ -168,9 +175,11 @@ def load_factors(directory: Location, *, allow_unverified: bool = False) -> Fact
     The root of a publication to ROOT/{version} gives its newest version. A file that does not match
     its checksum raises DsgdError, and so does a model without checksums unless `allow_unverified`.
     """
-    file_system = open_directory(re.sub(r"/[^/]*\{version\}[^/]*/?$", "", os.fspath(directory)))
+    versioned = re.fullmatch(r"(.*)/([^/]*\{version\}[^/]*)/?", os.fspath(directory))
+    root, name_pattern = versioned.groups() if versioned else (os.fspath(directory), None)
+    file_system = open_directory(root)
     # PyArrow does not retry an incomplete reply of S3, which then looks like a damaged file.
     for _ in range(S3_RETRY_COUNT if os.fspath(directory).startswith("s3://") else 0):
         with contextlib.suppress(DsgdError, OSError, ValueError, KeyError, pa.ArrowException):
-            return load_model(file_system, allow_unverified)
-    return load_model(file_system, allow_unverified)
+            return load_model(file_system, name_pattern, allow_unverified)
+    return load_model(file_system, name_pattern, allow_unverified)

@@ -188,6 +188,12 @@ def test_versions_get_their_own_directories(server, start_cluster, tmp_path, is_
         assert run_dsgd_json("recommend", root, "--user", 1)["digest"] == status["digest"]
         assert dsgd.Model(location).find_similar_items(1)["digest"] == status["digest"]
         assert dsgd.load_factors(root).metadata["digest"] == status["digest"]
+        assert dsgd.load_factors(location).metadata["digest"] == status["digest"]
+        other = root + "/podcasts-{version}"
+        for command in (["recommend", other, "--user", 1], ["model", "import", "copy", other]):
+            assert "of another pattern" in cluster.run(*command, expected_exit_code=1).stderr
+        with pytest.raises(dsgd.DsgdError, match="of another pattern"):
+            dsgd.load_factors(other)
         assert cluster.run_json("model", "import", "copy", root)["digest"] == status["digest"]
         run_dsgd_json("train", *JOB, "--warm-start", root, "--output", tmp_path / "warm")
 

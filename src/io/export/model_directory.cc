@@ -241,7 +241,12 @@ std::string plugin::FindModelDirectory(const std::string& location,
   if (!OpenFileSystem(latest_path, roots).OpenFile().ok()) return location;
   // Only the name is used, so that a root can be copied or mounted elsewhere.
   const LatestVersion latest = LatestVersion::Parse(ReadWholeFile(latest_path, roots), latest_path);
-  std::string directory = root + "/" + latest.path.substr(latest.path.rfind('/') + 1);
+  const std::string name = latest.path.substr(latest.path.rfind('/') + 1);
+  if (versioned && !versioned->ParseName(name)) {
+    throw Error(ErrorCode::kNotFound, "nothing is published to {}: {} names {}, of another pattern",
+                location, latest_path, name);
+  }
+  std::string directory = root + "/" + name;
   const Json metadata =
       ParseJsonText(ReadMetadataText(directory, roots), /*allow_exceptions=*/false);
   // Opening the directory reports a malformed model.json.
