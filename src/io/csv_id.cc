@@ -1,6 +1,7 @@
 #include "io/csv_id.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <array>
@@ -12,9 +13,10 @@ namespace dsgd {
 
 std::string_view RemoveZeroFraction(std::string_view text) {
   const size_t point = text.find_last_not_of('0');
-  return text.ends_with('0') && point != std::string_view::npos && text[point] == '.'
-             ? text.substr(0, point)
-             : text;
+  if (!text.ends_with('0') || point == std::string_view::npos) return text;
+  // The comma of 1,000 may separate thousands.
+  const bool is_decimal_comma = text[point] == ',' && text.size() - point != 4;
+  return text[point] == '.' || is_decimal_comma ? text.substr(0, point) : text;
 }
 
 bool IsNullMarker(std::string_view text) {
@@ -25,11 +27,13 @@ bool IsNullMarker(std::string_view text) {
 
 bool IsRoundedFloat(std::string_view text) {
   const bool has_exponent =
-      text.find_first_of("eE") != text.npos && text.find_first_of(".+") != text.npos;
+      text.find_first_of("eE") != text.npos && text.find_first_of(".,+") != text.npos;
+  if (!has_exponent && RemoveZeroFraction(text) == text) return false;
   double number = 0;
-  if (has_exponent) return ParseWholeText(text, number);
-  return RemoveZeroFraction(text) != text && ParseWholeText(text, number) &&
-         std::abs(number) >= 0x1p53;
+  const bool is_number = text.find(',') == text.npos
+                             ? ParseWholeText(text, number)
+                             : ParseWholeText(absl::StrReplaceAll(text, {{",", "."}}), number);
+  return is_number && (has_exponent || std::abs(number) >= 0x1p53);
 }
 
 bool IsPlainId(std::string_view text) {

@@ -9,7 +9,7 @@
 
 namespace dsgd {
 
-// Returns "13" for "13.0" or "13.00", and any text without such a suffix unchanged.
+// Returns "13" for "13.0", "13.00" or "13,0", and any text without such a suffix unchanged.
 std::string_view RemoveZeroFraction(std::string_view text);
 
 // Returns whether `text` is how R, pandas, a spreadsheet or a database writes a missing value.

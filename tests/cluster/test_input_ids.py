@@ -55,6 +55,19 @@ def test_queried_id_may_have_a_zero_fraction(model, query):
     assert run_dsgd_json(*query.format(".0").split(), "--top-k=9", model) == expected
 
 
+def test_ids_may_have_a_decimal_comma(tmp_path):
+    def train(users, **run_options):
+        lines = ["user_id;item_id;value", *(f"{user};1;2,5" for user in users), "9;2;1"]
+        (tmp_path / "rows.csv").write_text("\n".join(lines))
+        output = ["--output", tmp_path / "model", "--overwrite", "--rank=2"]
+        return run_dsgd_json("train", tmp_path / "rows.csv", *output, **run_options)
+
+    assert train(["7", "7,0", "7,00", "8,0"])["dataset"]["user_count"] == 3
+    assert train(["1", "1,000"])["dataset"]["user_count"] == 3
+    for rounded in ("1,23457E+15", "1,2E7", "9007199254740994,0"):
+        assert rounded in train(["7", rounded], expected_exit_code=1)["error"]
+
+
 def test_excluded_text_among_integer_ids_is_refused(model, tmp_path):
     (tmp_path / "ids").write_text("item_id\n502\n501,Title\n999\n")
     query = ["recommend", model, "--user=1", "--exclude-file", tmp_path / "ids"]
