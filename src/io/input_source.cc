@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cfloat>
+#include <map>
 
 #include "base/error.h"
 #include "base/proto.h"
@@ -70,6 +71,35 @@ void AppendSplits(const InputListing& other, void (SplitDescriptor::*set_flag)(b
     auto descriptor = ParseProto<SplitDescriptor>(split.descriptor);
     (descriptor.*set_flag)(true);
     listing.splits.emplace_back(split).descriptor = descriptor.SerializeAsString();
+  }
+}
+
+// A file may have both plays and ratings only if one location names it for both, as a table with a
+// column for each.
+void RefuseRatingsAmongPlays(const InputListing& plays, const InputListing& ratings) {
+  const auto get_value_column = [](const SplitDescriptor& split) {
+    constexpr int kValueRole = 2;
+    const auto& names = split.layout().column_names();
+    return names.size() > kValueRole ? names[kValueRole] : "";
+  };
+  std::map<std::string, SplitDescriptor> rating_files;
+  for (const InputSplit& split : ratings.splits) {
+    const auto descriptor = ParseProto<SplitDescriptor>(split.descriptor);
+    if (!IsSyntheticInput(descriptor.location()))
+      rating_files.try_emplace(descriptor.location(), descriptor);
+  }
+  for (const InputSplit& split : plays.splits) {
+    const auto descriptor = ParseProto<SplitDescriptor>(split.descriptor);
+    const auto file = rating_files.find(descriptor.location());
+    if (file == rating_files.end()) continue;
+    if (file->second.input_directory_size() == descriptor.input_directory_size() &&
+        get_value_column(file->second) != get_value_column(descriptor))
+      continue;
+    throw Error(ErrorCode::kInvalidInput,
+                "{}: both an input and --with-ratings include this file, so its ratings would "
+                "count as plays too; give separate locations, or for a table that has both, the "
+                "same location with different --value-column and --ratings-value-column",
+                descriptor.location());
   }
 }
 
@@ -166,6 +196,7 @@ class CombinedSource : public InputSource {
   void AddRatingSplits(InputListing& listing) const {
     InputListing ratings;
     RunWithRatingsOptionNames([&] { ratings = ListInputs(ratings_spec_); });
+    RefuseRatingsAmongPlays(listing, ratings);
     AppendSplits(ratings, &SplitDescriptor::set_is_rating, listing);
     std::ranges::transform(ratings.warnings, std::back_inserter(listing.warnings),
                            RenameToRatingsOptions);

@@ -38,10 +38,10 @@ struct RatingBatch {
   bool is_group = false;
 };
 
-// Returns the value of a pair from the sums of its two kinds of rows. They add up if they agree in
-// sign. Otherwise the ratings decide, because users also play what they then reject.
+// Returns the value of a pair from the sums of its two kinds of rows. A dislike replaces the plays,
+// because users also play what they then reject.
 inline double CombinePlaysAndRatings(double play_sum, double rating_sum) {
-  return rating_sum * play_sum < 0 ? rating_sum : play_sum + rating_sum;
+  return rating_sum < 0 ? rating_sum : play_sum + rating_sum;
 }
 
 struct InputSplit {

@@ -111,6 +111,7 @@ def combine_signals(plays, stars):
 
 def test_likes_add_to_plays_and_dislikes_replace_them(shared_cluster, tmp_path, signals):
     plays, stars = signals
+    plays = plays.assign(value=np.where(np.arange(len(plays)) % 7, plays.value, -5))
     options = [*PLAYS, "--validation-fraction=0.2"]
     expected = train(write_rows(combine_signals(plays, stars), tmp_path / "combined"), *options)
     ratings = tmp_path / "stars.csv"
@@ -158,6 +159,59 @@ def test_times_divide_both_signals_in_python(shared_cluster, tmp_path, signals, 
     model = dsgd.Model(tmp_path / "model")
     metrics = model.evaluate(None, plays, **options)
     assert metrics["ndcg_at_10"] == model.evaluate(training, test)["ndcg_at_10"]
+
+
+@pytest.mark.parametrize(
+    ("age", "dislike_age", "options"),
+    [
+        (27, 0, []),
+        (140, 0, []),
+        (27, 0, ["--ratings-time-column=none"]),
+        (140, 140, []),
+        (140, 140, ["--validation-after=2026-03-01", "--validation-fraction=0.3", "--refit"]),
+    ],
+)
+def test_a_half_life_ignores_the_plays_that_a_dislike_replaces(tmp_path, age, dislike_age, options):
+    def create_rows(item, value, days):
+        time = START - pd.Timedelta(days=days)
+        rows = {"user_id": range(9000, 9020), "item_id": item, "value": value, "time": time}
+        return pd.DataFrame(rows)
+
+    plays = add_times(create_ratings("plays")[0], 4)
+    plays = pd.concat(
+        [plays.assign(time=plays.time - pd.Timedelta(days=3)), create_rows(1, 1, age)]
+    )
+    dislikes = write_rows(create_rows(2, -1, dislike_age), tmp_path / "stars")
+    options = [*PLAYS, "--time-column=time", "--until=2026-03-02", "--half-life=1d", *options]
+    options += ["--with-ratings", dislikes]
+    expected = train(write_rows(plays, tmp_path / "without"), *options)
+    actual = train(
+        write_rows(pd.concat([plays, create_rows(2, 1, 0)]), tmp_path / "with"), *options
+    )
+    assert actual["dataset"]["dislike_count"] == expected["dataset"]["dislike_count"] > 0
+    # With a validation time, the play is also a held-out pair.
+    assert "--refit" in options or actual["digest"] == expected["digest"]
+
+
+def test_ratings_are_not_also_read_as_plays(tmp_path, signals):
+    plays, stars = signals
+    (tmp_path / "logs/stars").mkdir(parents=True)
+    source = write_rows(plays, tmp_path / "logs/plays.parquet")
+    ratings = write_rows(stars, tmp_path / "logs/stars/stars.parquet")
+    for arguments in (
+        [source.parent, "--with-ratings", ratings.parent],
+        [source.parent, "--with-ratings", ratings, "--value-column=none"],
+        [source, ratings.parent, "--with-ratings", ratings.parent],
+        [source, "--with-ratings", source.parent],
+    ):
+        result = run_dsgd(
+            "train", *arguments, *PLAYS, "--output", tmp_path / "model", expected_exit_code=1
+        )
+        assert "both an input and --with-ratings include this file" in result.stderr
+    # One table may have both signals.
+    options = [*PLAYS, "--value-column=none", "--neutral-rating=3", "--with-ratings", ratings]
+    table = write_rows(stars, tmp_path / "table")
+    assert train(table, *options[:-1], table)["digest"] == train(table, *options)["digest"]
 
 
 def test_ratings_age_with_the_plays_unless_they_have_no_times(tmp_path):

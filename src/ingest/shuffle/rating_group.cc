@@ -192,6 +192,9 @@ class GroupBuilder {
     }
     group_.input_pair_count += input.has_rows ? 1 : 0;
     if (validation.has_rows && (!input.has_rows || IsHeldOut(item))) {
+      // The user's scale bounds the whole pair, but not a part that the other rows cancel.
+      if (input.has_rows && rules_.era_scales)
+        validation = SumRoles(sums, rules_.era_scales->ComputeRelativeScale(sums)).validation;
       const float value = MergeSums(item, validation);
       // An entry with the value 0 is not evaluated, but keeps the item out of the user's top-k.
       if (neutral.has_rows && value != 0) AddValidationPair(item, 0);

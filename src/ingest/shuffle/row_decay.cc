@@ -13,6 +13,8 @@ constexpr int kEraShift = 4;
 constexpr uint32_t kEraMask = (kRatingSeries >> kEraShift) - 1;
 // journal/design/half-life.md compares other values.
 constexpr double kMinLargestPairValue = 0x1p-5;
+// The scale for a smaller value could overflow the plays that a dislike replaces.
+constexpr double kMinScalableValue = 0x1p-800;
 
 struct EraTime {
   uint32_t era;   // Modulo 2^19.
@@ -58,16 +60,27 @@ EraScales::UserScale EraScales::ComputeUserScale(std::span<const PairSum> sums,
     if (age < user.age && get_value(sum) != 0) user.age = age;
   }
   double largest_value = 0;
-  double pair_value = 0;
+  double play_sum = 0;
+  double rating_sum = 0;
+  bool has_undecayed_dislike = false;
   for (size_t index = 0; index < sums.size(); ++index) {
     const PairSum& sum = sums[index];
-    if (GetAge(sum.series)) pair_value += get_value(sum) * ComputeScale(sum.series, user);
+    const bool is_rating = (sum.series & kRatingSeries) != 0;
+    if (GetAge(sum.series)) {
+      (is_rating ? rating_sum : play_sum) += get_value(sum) * ComputeScale(sum.series, user);
+    } else if (is_rating && (sum.series & kValidationSeries) == 0) {
+      has_undecayed_dislike |= get_value(sum) < 0;
+    }
     if (index + 1 < sums.size() && sums[index + 1].item == sum.item) continue;
+    const double pair_value =
+        CombinePlaysAndRatings(has_undecayed_dislike ? 0 : play_sum, rating_sum);
     largest_value = std::max(largest_value, std::abs(pair_value));
-    pair_value = 0;
+    play_sum = rating_sum = 0;
+    has_undecayed_dislike = false;
   }
   user.scale = ComputeEndFactor(user);
-  if (largest_value > 0) user.scale = std::max(user.scale, kMinLargestPairValue / largest_value);
+  if (largest_value > kMinScalableValue)
+    user.scale = std::max(user.scale, kMinLargestPairValue / largest_value);
   return user;
 }
 
