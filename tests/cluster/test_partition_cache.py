@@ -198,7 +198,10 @@ def test_the_cache_follows_restarts_damage_and_other_workers(cluster, run_night,
     assert run_night(*job, *select_window(4)) == 4
 
 
-def test_a_night_replaces_a_malformed_snapshot_whose_digests_match(cluster, run_night, tmp_path):
+@pytest.mark.parametrize("is_well_formed", [False, True])
+def test_a_night_replaces_a_malformed_snapshot_whose_digests_match(
+    cluster, run_night, tmp_path, is_well_formed
+):
     def compute_digest(data):
         return xxhash.xxh3_128_hexdigest(data).encode()
 
@@ -210,13 +213,16 @@ def test_a_night_replaces_a_malformed_snapshot_whose_digests_match(cluster, run_
     manifest = part.with_suffix(".snapshot")
     original = part.read_bytes()
     malformed = original[:-500] + b"\xff" * 500
+    if is_well_formed:  # The values of the odd days are float32.
+        malformed = original.replace(np.float32(0.7).tobytes(), np.float32(70).tobytes())
     message = manifest.read_bytes()[32:]
     message = message.replace(compute_digest(original), compute_digest(malformed))
     part.write_bytes(malformed)
     manifest.write_bytes(compute_digest(message) + message)
     cluster.start()
     assert run_night(*job, *select_window(1)) == 0
-    assert "a replica on worker-0 is damaged" in cluster.read_log("meta-0")
+    cause = "differ from those that were read" if is_well_formed else "on worker-0 is damaged"
+    assert cause in cluster.read_log("meta-0")
     assert run_night(*job, *select_window(2)) == 4
 
 

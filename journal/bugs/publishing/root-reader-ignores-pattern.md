@@ -6,4 +6,4 @@
 
 **Fix.** Both require the directory in `latest.json` to match the pattern. A root without a pattern still gives its newest version.
 
-**Test.** The test of a versioned root in `test_publishing.py`, locally and on S3.
+**Test.** `test_versions_get_their_own_directories`, locally and on S3.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ingest/cache/snapshot.h"
+
 namespace dsgd::shuffle {
 namespace {
 
@@ -23,27 +25,39 @@ bool HasAllDroppedUsers(const ExcludedUsers& excluded_users,
 
 void DroppedUsers::AddCachedUsers(const proto::ingest::SnapshotHeader::Partition& cached,
                                   HashRange users, uint16_t partition) {
-  for (const ExcludedUsers::Key& key : ListDroppedUsers(cached)) {
-    if (users.Contains(key.first)) entries_.emplace_back(key, partition);
+  const std::vector<ExcludedUsers::Key> keys = ListDroppedUsers(cached);
+  RequireValid(std::ssize(keys) == cached.dropped_checksums_size(), kSnapshotSubject,
+               "count of dropped users");
+  for (int index = 0; index < cached.dropped_checksums_size(); ++index) {
+    if (users.Contains(keys[index].first))
+      entries_.emplace_back(keys[index], partition, cached.dropped_checksums(index));
   }
 }
 
-void DroppedUsers::AddUser(ExcludedUsers::Key user, const std::set<uint16_t>& partitions) {
+void DroppedUsers::AddUser(ExcludedUsers::Key user, const std::map<uint16_t, uint32_t>& checksums) {
   const std::lock_guard lock(mutex_);
-  for (const uint16_t partition : partitions) entries_.emplace_back(user, partition);
+  for (const auto [partition, checksum] : checksums)
+    entries_.emplace_back(user, partition, checksum);
 }
 
 uint64_t DroppedUsers::Finish(proto::ingest::SnapshotHeader& header) {
   std::ranges::sort(entries_);
   uint64_t user_count = 0;
   for (size_t index = 0; index < entries_.size(); ++index) {
-    const auto [key, partition] = entries_[index];
-    if (index == 0 || key != entries_[index - 1].first) ++user_count;
+    const auto [key, partition, checksum] = entries_[index];
+    if (index == 0 || key != std::get<0>(entries_[index - 1])) ++user_count;
     if (partition == kUnrecordedPartition) continue;
     header.mutable_partitions(partition)->add_dropped_users(key.first);
     header.mutable_partitions(partition)->add_dropped_users(key.second);
+    header.mutable_partitions(partition)->add_dropped_checksums(checksum);
   }
   return user_count;
+}
+
+uint32_t DroppedUsers::SumChecksums() const {
+  uint32_t sum = 0;
+  for (const auto& [key, partition, checksum] : entries_) sum += checksum;
+  return sum;
 }
 
 }  // namespace dsgd::shuffle

@@ -3,8 +3,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <mutex>
-#include <set>
+#include <tuple>
 #include <vector>
 
 #include "ingest/cache/cache_plan.h"
@@ -25,14 +26,17 @@ class DroppedUsers {
   // Takes over those of `cached` that are in `users`.
   void AddCachedUsers(const proto::ingest::SnapshotHeader::Partition& cached, HashRange users,
                       uint16_t partition);
-  void AddUser(ExcludedUsers::Key user, const std::set<uint16_t>& partitions);  // Thread-safe.
+  // `checksums` are those of the user's rows by partition. Thread-safe.
+  void AddUser(ExcludedUsers::Key user, const std::map<uint16_t, uint32_t>& checksums);
 
   // Records them in `header`, and returns the number of distinct users.
   uint64_t Finish(proto::ingest::SnapshotHeader& header);
+  // Returns the checksum of all their rows.
+  uint32_t SumChecksums() const;
 
  private:
   std::mutex mutex_;
-  std::vector<std::pair<ExcludedUsers::Key, uint16_t>> entries_;
+  std::vector<std::tuple<ExcludedUsers::Key, uint16_t, uint32_t>> entries_;
 };
 
 }  // namespace dsgd::shuffle

@@ -75,6 +75,7 @@ class FactCollector {
 template <typename Source, typename Sum>
 void MergeSplitFacts(const Source& source, Sum& sum) {
   sum.set_content_digest(sum.content_digest() + source.content_digest());
+  sum.set_row_checksum(sum.row_checksum() + source.row_checksum());
   sum.set_skipped_row_count(sum.skipped_row_count() + source.skipped_row_count());
   if (!source.skip_reason().empty() &&
       (sum.skip_reason().empty() || source.skip_reason() < sum.skip_reason())) {

@@ -25,7 +25,7 @@ namespace dsgd::shuffle {
 
 using proto::ingest::SnapshotHeader;
 
-inline constexpr uint32_t kSnapshotFormatVersion = 2;
+inline constexpr uint32_t kSnapshotFormatVersion = 3;
 inline constexpr std::string_view kSnapshotSubject = "a snapshot of partitions";
 
 struct Snapshot {

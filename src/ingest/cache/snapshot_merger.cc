@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -16,12 +15,14 @@ namespace {
 // rows, such as a guest id.
 class UserMerger {
  public:
-  // `writer` may be null. It and `received_items` must outlive this object.
+  // `writer` may be null. It, `received_items` and `row_checksum` must outlive this object.
   UserMerger(RecordedRowWeigher weigher, const RowFormat& format, BlockWriter* writer,
-             const ItemMap& received_items, Objective objective)
+             const ItemMap& received_items, const MergedRowChecksum& row_checksum,
+             Objective objective)
       : weigher_(std::move(weigher)),
         writer_(writer),
         received_items_(received_items),
+        row_checksum_(row_checksum),
         sums_values_(GetTraits(objective).repeated_pairs == RepeatedPairs::kSum),
         merger_(objective),
         pairs_{.has_details = format.has_details} {}
@@ -34,6 +35,8 @@ class UserMerger {
     compacted_count_ = 0;
   }
   const std::pair<uint64_t, IdView>& GetUser() const { return user_; }
+  // Of all users that are not excluded.
+  uint32_t GetKeptChecksum() const { return kept_checksum_; }
 
   void AddLoggedRows(std::span<const LoggedRow> rows) {
     const std::span copies(logged_.Reserve(rows.size()), rows.size());
@@ -51,11 +54,11 @@ class UserMerger {
     return received_;
   }
 
-  // It replaces FinishUser for an excluded user, and returns the partitions that had its rows.
-  std::set<uint16_t> DropUser() {
+  // It replaces FinishUser for an excluded user, and returns its rows' checksums by partition.
+  std::map<uint16_t, uint32_t> DropUser() {
     WriteRecord();
-    if (!logged_.GetRows().empty()) dropped_partitions_.insert(DroppedUsers::kUnrecordedPartition);
-    return std::exchange(dropped_partitions_, {});
+    if (!logged_.GetRows().empty()) dropped_checksums_[DroppedUsers::kUnrecordedPartition] = 0;
+    return std::exchange(dropped_checksums_, {});
   }
 
   void FinishUser(const UserConsumer& add_user) {
@@ -77,10 +80,10 @@ class UserMerger {
     inserter_.InsertRows(received_.GetRows(), pairs_);
     received_.Clear();
     if (is_excluded_) {
-      dropped_partitions_.insert(pairs_.partitions.data(),
-                                 pairs_.partitions.data() + pairs_.GetRowCount());
+      row_checksum_.AddPartitionChecksums(user_.first, pairs_, dropped_checksums_);
       pairs_.pair_count = 0;
     }
+    kept_checksum_ += row_checksum_.ComputeChecksum(user_.first, pairs_, checksum_scratch_);
     if (writer_ != nullptr && pairs_.pair_count > 0)
       writer_->AddRecord(user_.second, user_.first, pairs_);
   }
@@ -107,6 +110,7 @@ class UserMerger {
   RecordedRowWeigher weigher_;
   BlockWriter* const writer_;
   const ItemMap& received_items_;
+  const MergedRowChecksum& row_checksum_;
   const bool sums_values_;
   PairMerger merger_;
   RowInserter inserter_;
@@ -117,7 +121,9 @@ class UserMerger {
   RowScratch<LoggedRow> logged_;
   size_t compacted_count_ = 0;
   bool is_excluded_ = false;
-  std::set<uint16_t> dropped_partitions_;
+  std::map<uint16_t, uint32_t> dropped_checksums_;
+  uint32_t kept_checksum_ = 0;
+  RowScratch<uint32_t> checksum_scratch_;
 };
 
 }  // namespace
@@ -195,6 +201,7 @@ SnapshotMerger::SnapshotMerger(PartitionCache& cache, SnapshotsBySource snapshot
   }
   next_format_.emplace(next_header_);
   weigher_.emplace(plan, next_header_, facts.pair_rules, context.spec.options);
+  row_checksum_.emplace(next_header_, item_table.GetBase(), context.executor);
   used_items_ = ItemSet(item_table.GetIndexLimit());
 }
 
@@ -239,7 +246,7 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
   if (cache_.IsKeepingSnapshot()) writer.emplace(*next_format_);
   const Objective objective = context_.spec.options.objective;
   UserMerger merger(*weigher_, *next_format_, writer ? &*writer : nullptr, received_items_,
-                    objective);
+                    *row_checksum_, objective);
   RatingGroup group =
       BuildRatingGroup(item_table_, objective, rules, [&](const UserConsumer& add_user) {
         bool has_cached_user = cached.ReadRecord();
@@ -272,6 +279,7 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
           }
         }
       });
+  kept_checksum_ += merger.GetKeptChecksum();
   if (!writer) return group;
   cache_.KeepBlocks(writer->Finish());
   const std::lock_guard lock(items_mutex_);
@@ -282,6 +290,7 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
 void SnapshotMerger::FinishSnapshot() {
   Totals totals;
   totals.set_excluded_user_count(dropped_users_.Finish(next_header_));
+  totals.set_row_checksum(kept_checksum_ + dropped_users_.SumChecksums());
   context_.AddTotals(totals);
   std::vector<Buffer> chunks = item_table_.GetBase().GetChunks();
   std::erase_if(chunks, std::mem_fn(&Buffer::empty));

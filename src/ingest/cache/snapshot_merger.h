@@ -2,6 +2,7 @@
 // groups and into the next snapshot.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <mutex>
@@ -11,6 +12,7 @@
 #include "ingest/cache/dropped_users.h"
 #include "ingest/cache/item_merge.h"
 #include "ingest/cache/partition_cache.h"
+#include "ingest/cache/row_checksum.h"
 #include "ingest/cache/row_weigher.h"
 #include "ingest/shuffle/pair_store.h"
 #include "ingest/shuffle/round_context.h"
@@ -28,7 +30,8 @@ class SnapshotMerger {
   // Empties own stripe `index` of the sealed `store`. Different stripes may be taken concurrently.
   RatingGroup TakeGroup(size_t index, PairStore& store, const GroupRules& rules);
 
-  // It follows all groups, and adds the number of excluded users to the totals.
+  // It follows all groups, and adds the number of excluded users and the row checksum to the
+  // totals.
   void FinishSnapshot();
 
  private:
@@ -55,6 +58,8 @@ class SnapshotMerger {
   SnapshotHeader next_header_;
   std::optional<RowFormat> next_format_;
   std::optional<RecordedRowWeigher> weigher_;
+  std::optional<MergedRowChecksum> row_checksum_;
+  std::atomic<uint32_t> kept_checksum_ = 0;  // Without the excluded users.
   ItemMap received_items_;
   std::mutex items_mutex_;
   ItemSet used_items_;

@@ -72,6 +72,10 @@ GroupedRatings OfferItemIds(GroupedRatings previous, RoundContext& context, Roun
                             const Outbox& outbox) {
   GroupedRatings result = std::move(previous);
   InputFacts& facts = result.facts;
+  if (input.totals.row_checksum() != facts.read_totals.row_checksum()) {
+    throw Error(ErrorCode::kCorruption,
+                "the rows in the cache of partitions differ from those that were read");
+  }
   facts.summary.rating_count = input.totals.rating_count();
   if (context.spec.source->HasExcludedUsers())
     facts.summary.excluded_user_count = input.totals.excluded_user_count();

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "ingest/cache/partition_cache.h"
+#include "ingest/cache/row_checksum.h"
 #include "ingest/memory_limit.h"
 #include "ingest/shuffle/row_decay.h"
 #include "model/objectives/objective.h"
@@ -280,14 +281,20 @@ proto::ingest::Totals RatingSender::RecordSplit(const proto::ingest::Assignment:
   const uint64_t hash_key = GetHashKeys(spec_.options.seed).user;
   SplitReader reader(*this, before_batch, outbox);
   FactCollector facts(rules_, split.is_validation(), /*is_recorded=*/true);
+  uint32_t checksum = 0;
   const SplitSummary summary = ReadRows(split, before_batch, [&](const RatingBatch& batch) {
-    if (sets_totals) facts.AddBatch(batch);
+    if (sets_totals) {
+      facts.AddBatch(batch);
+      checksum += ComputeReadChecksum(batch, partition.key(), spec_.options);
+    }
     if (!is_cached) return reader.RecordBatch(batch, split.partition());
     reader.RecordBatch(SelectUsers(batch, users, hash_key), split.partition());
   });
   reader.Flush();
   if (!sets_totals) return {};
-  return ComputePartitionTotals(facts.Finish(summary), plan_, split.partition(), rules_,
+  RowFacts split_facts = facts.Finish(summary);
+  split_facts.set_row_checksum(checksum);
+  return ComputePartitionTotals(std::move(split_facts), plan_, split.partition(), rules_,
                                 spec_.options.refit);
 }
 

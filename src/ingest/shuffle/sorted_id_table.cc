@@ -106,6 +106,16 @@ SortedIdTable::SortedIdTable(std::vector<Buffer> chunks, uint32_t index_limit, u
                kChunkSubject, "order");
 }
 
+Array<uint32_t> SortedIdTable::ListHashPrefixes(Executor& executor) const {
+  auto prefixes = Array<uint32_t>::CreateZeroed(index_limit_);
+  RunParallelFor(executor, kIdChunkCount, [&](size_t part) {
+    const size_t end = order_.size() * (part + 1) / kIdChunkCount;
+    for (size_t position = order_.size() * part / kIdChunkCount; position < end; ++position)
+      prefixes[order_[position]] = hash_prefixes_[position];
+  });
+  return prefixes;
+}
+
 // Hashes are uniform, so each interpolation reduces the error to about its square root.
 size_t SortedIdTable::RefinePosition(uint64_t hash, size_t position) const {
   const auto count = static_cast<int64_t>(order_.size());

@@ -86,6 +86,42 @@ TEST_F(PartitionCacheTest, ReadsForTheUsersOfMissingAndStaleSnapshots) {
   EXPECT_EQ(RunNight(CreateSpec(6, 5)), 4);
 }
 
+TEST_F(PartitionCacheTest, NoFlippedBitOfACachedRowChangesTheResult) {
+  std::vector<TestRating> rows;
+  rows.reserve(12);
+  for (int row = 0; row < 12; ++row) {
+    rows.push_back(
+        {fmt::format("u{}", row % 3), fmt::format("i{}", row % 5), 1.5F + static_cast<float>(row)});
+  }
+  const IngestSpec spec = {
+      .options = {.objective = Objective::kPlays, .grid_size = 1, .validation_fraction = 0.2},
+      .source = std::make_shared<MemoryInputSource>(rows, std::vector<TestRating>(), 6),
+      .cache = CacheSpec{UINT64_MAX}};
+  RunNight(spec);
+  const std::vector<Buffer> intact = snapshots[0];
+  int mismatch_count = 0;
+  // The first two buffers have no rows or ids.
+  for (size_t index = 2; index < intact.size(); ++index) {
+    for (size_t offset = 0; offset < intact[index].size() - shuffle::kPaddingBytes; ++offset) {
+      SCOPED_TRACE(fmt::format("buffer {}, offset {}", index, offset));
+      std::string damaged(intact[index].AsText());
+      damaged[offset] ^= 1;
+      SimulatedIngest ingest(spec, 0);
+      ingest.snapshots = {intact};
+      ingest.snapshots[0][index] = Buffer::CopyFrom(damaged);
+      ingest.simulator.RunUntil([&] { return ingest.failure || ingest.finished_count == 1; },
+                                std::chrono::minutes(1));
+      if (!ingest.failure) {
+        FinishNight(spec, ingest);
+        continue;
+      }
+      EXPECT_EQ(ingest.failure->GetCode(), ErrorCode::kCorruption) << ingest.failure->what();
+      mismatch_count += std::string_view(ingest.failure->what()).ends_with("were read") ? 1 : 0;
+    }
+  }
+  EXPECT_GE(mismatch_count, 4 * 12);  // The bytes of the values alone.
+}
+
 TEST_F(PartitionCacheTest, HoldsNothingOfExpiredDays) {
   for (int day = 1; day < 12; day += 2) RunNight(CreateSpec(day, 1));
   const auto count_items = [&] {

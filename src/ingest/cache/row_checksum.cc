@@ -1,0 +1,101 @@
+#include "ingest/cache/row_checksum.h"
+
+#include <bit>
+
+#include "base/short_text.h"
+#include "ingest/shuffle/pair_store.h"
+
+namespace dsgd::shuffle {
+namespace {
+
+uint64_t HashPartitionKey(std::string_view key) { return HashBytes(key.data(), key.size()); }
+
+uint32_t ComputeUserFactor(uint64_t hash) { return static_cast<uint32_t>(hash) | 1; }
+
+uint32_t ComputeItemFactor(uint32_t hash_prefix, uint32_t is_held_out) {
+  return (hash_prefix ^ -is_held_out) | 1;
+}
+
+// A neutral rating has the value 0, and no time even if its partition has times.
+uint32_t ComputeDetailFactor(uint64_t key_hash, RowTime time, float value) {
+  const uint64_t hash =
+      value == 0 ? key_hash : HashCounter(key_hash + std::bit_cast<uint32_t>(value), time);
+  return static_cast<uint32_t>(hash) | 1;
+}
+
+}  // namespace
+
+uint32_t ComputeReadChecksum(const RatingBatch& batch, std::string_view partition_key,
+                             const TrainingOptions& options) {
+  const HashKeys keys = GetHashKeys(options.seed);
+  const HoldOut hold_out(options.validation_fraction);
+  const uint64_t key_hash = HashPartitionKey(partition_key);
+  uint32_t checksum = 0;
+  uint64_t user_hash = 0;
+  for (size_t row = 0; row < batch.values.size(); ++row) {
+    const IdView user = batch.users[row];
+    if (row == 0 || user.kind != IdKind::kText ||
+        !AreEqualTexts(user.text, batch.users[row - 1].text))
+      user_hash = user.ComputeHash(keys.user);
+    const uint64_t item_hash = batch.items[row].ComputeHash(keys.item);
+    const bool is_held_out = hold_out.Contains(HashCounter(user_hash, item_hash));
+    const RowTime time = batch.times.empty() ? 0 : batch.times[row];
+    checksum += ComputeUserFactor(user_hash) *
+                ComputeItemFactor(item_hash >> 32, is_held_out ? 1 : 0) *
+                ComputeDetailFactor(key_hash, time, batch.values[row]);
+  }
+  return checksum;
+}
+
+MergedRowChecksum::MergedRowChecksum(const SnapshotHeader& header, const SortedIdTable& items,
+                                     Executor& executor)
+    : item_hash_prefixes_(items.ListHashPrefixes(executor)) {
+  const RowFormat format(header);
+  for (int index = 0; index < header.partitions_size(); ++index) {
+    const RowFormat::Partition& widths = format.partitions[index];
+    const uint64_t key_hash = HashPartitionKey(header.partitions(index).key());
+    partitions_.push_back({key_hash, widths.first_time, widths.time_bytes > 0});
+    unit_factors_.push_back(ComputeDetailFactor(key_hash, widths.first_time, 1));
+  }
+}
+
+inline uint32_t MergedRowChecksum::GetItemFactor(uint32_t item) const {
+  return ComputeItemFactor(item_hash_prefixes_[item / 2], item % 2);
+}
+
+inline uint32_t MergedRowChecksum::ComputeRowFactor(const PairRows& pairs, size_t row) const {
+  if (!pairs.has_details) return unit_factors_[pairs.partitions[row]];
+  const Partition& partition = partitions_[pairs.partitions[row]];
+  return ComputeDetailFactor(partition.key_hash,
+                             partition.has_several_times ? pairs.times[row] : partition.first_time,
+                             pairs.values[row]);
+}
+
+// Prefix sums avoid a mispredicted branch at the end of each pair, and give the prefetches time.
+uint32_t MergedRowChecksum::ComputeChecksum(uint64_t user_hash, const PairRows& pairs,
+                                            RowScratch<uint32_t>& scratch) const {
+  const std::span items = std::span(pairs.items).first(pairs.pair_count);
+  for (const uint32_t item : items) __builtin_prefetch(&item_hash_prefixes_[item / 2]);
+  const size_t row_count = pairs.GetRowCount();
+  uint32_t* const prefix_sums = scratch.Reserve(row_count + 1);
+  uint32_t sum = prefix_sums[0] = 0;
+  for (size_t row = 0; row < row_count; ++row)
+    prefix_sums[row + 1] = sum += ComputeRowFactor(pairs, row);
+  uint32_t checksum = 0;
+  for (size_t pair = 0; pair < items.size(); ++pair) {
+    checksum += GetItemFactor(items[pair]) *
+                (prefix_sums[pairs.offsets[pair + 1]] - prefix_sums[pairs.offsets[pair]]);
+  }
+  return ComputeUserFactor(user_hash) * checksum;
+}
+
+void MergedRowChecksum::AddPartitionChecksums(uint64_t user_hash, const PairRows& pairs,
+                                              std::map<uint16_t, uint32_t>& checksums) const {
+  for (size_t pair = 0; pair < pairs.pair_count; ++pair) {
+    const uint32_t factor = ComputeUserFactor(user_hash) * GetItemFactor(pairs.items[pair]);
+    for (size_t row = pairs.offsets[pair]; row < pairs.offsets[pair + 1]; ++row)
+      checksums[pairs.partitions[row]] += factor * ComputeRowFactor(pairs, row);
+  }
+}
+
+}  // namespace dsgd::shuffle
