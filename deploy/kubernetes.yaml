@@ -1,5 +1,6 @@
-# Five meta nodes on persistent volumes, and workers that may come and go. Set the image, which
-# Containerfile builds, and the sizes. Then:
+# Five meta nodes, and workers that may come and go. Both keep their data on persistent volumes:
+# under disk or memory pressure the kubelet ignores disruption budgets and grace periods, and deletes
+# an emptyDir. Set the image, which Containerfile builds, and the sizes. Then:
 #
 #   dsgd cluster init --directory prod --shared-worker --allowed-root s3://logs s3://models \
 #     --meta meta-{0,1,2,3,4}.meta.dsgd.svc
@@ -9,6 +10,7 @@
 #   kubectl -n dsgd create secret generic worker --from-file=prod/config/worker-shared
 #   kubectl -n dsgd exec -i meta-0 -- dsgd cluster create --cluster /dev/stdin < prod/cluster.json
 #
+# After scaling the workers down, delete the claims that they leave, which have users' data.
 # Put any AWS_* variables into a secret named environment. Clients must reach the pods' addresses.
 apiVersion: v1
 kind: Namespace
@@ -75,19 +77,26 @@ spec:
         accessModes: [ReadWriteOnce]
         resources: {requests: {storage: 20Gi}}
 ---
-apiVersion: apps/v1
-kind: Deployment
+apiVersion: v1
+kind: Service
 metadata: {name: worker, namespace: dsgd}
 spec:
+  clusterIP: None  # A StatefulSet requires it. Nodes reach the workers by their IP addresses.
+  selector: {app: dsgd-worker}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: worker, namespace: dsgd}
+spec:
+  serviceName: worker
   replicas: 6
-  # The next worker stops when this one's replacement is ready.
-  strategy: {rollingUpdate: {maxUnavailable: 1, maxSurge: 0}}
+  podManagementPolicy: Parallel  # An update still stops a worker once the previous one is ready.
   selector: {matchLabels: {app: dsgd-worker}}
   template:
     metadata: {labels: {app: dsgd-worker}}
     spec:
-      terminationGracePeriodSeconds: 30  # Above shutdown_grace_seconds in node.json.
-      securityContext: {runAsNonRoot: true, fsGroup: 7400}
+      terminationGracePeriodSeconds: 1800  # A worker exits as soon as it has handed over its data.
+      securityContext: {runAsNonRoot: true, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
       topologySpreadConstraints:
         - labelSelector: {matchLabels: {app: dsgd-worker}}
           topologyKey: kubernetes.io/hostname
@@ -119,7 +128,11 @@ spec:
             - {name: data, mountPath: /var/lib/dsgd}
       volumes:
         - {name: config, secret: {secretName: worker, defaultMode: 0440}}
-        - {name: data, emptyDir: {}}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 200Gi}}
 ---
 # With these budgets, the eviction of a machine waits for the readiness of earlier replacements.
 apiVersion: policy/v1

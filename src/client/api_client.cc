@@ -110,7 +110,8 @@ ApiClient::ApiClient(const ClusterConfig& config, Milliseconds timeout)
     : addresses_(config.meta_http_addresses),
       timeout_(timeout),
       stall_timeout_(std::chrono::ceil<Milliseconds>(config.election_timeout.Scale(kStallTimeout))),
-      http_(config.MakeClientOptions()) {}
+      http_(config.MakeClientOptions()),
+      download_http_(config.MakeDownloadOptions()) {}
 
 ApiClient::~ApiClient() = default;
 

@@ -40,8 +40,8 @@ class ApiClient {
   Json Get(const std::string& path);
   Json Post(const std::string& path, const Json& body);
 
-  // For requests to other nodes of the cluster.
-  HttpClient& GetHttpClient() { return http_; }
+  // For requests to the holders of shards.
+  HttpClient& GetDownloadClient() { return download_http_; }
   Milliseconds GetTimeout() const { return timeout_; }
 
  private:
@@ -51,6 +51,7 @@ class ApiClient {
   const Milliseconds timeout_;
   const Milliseconds stall_timeout_;
   HttpClient http_;
+  HttpClient download_http_;
   std::mutex mutex_;
   std::optional<size_t> leader_index_;
   std::list<std::unique_ptr<Race>> races_;  // Decided, but their losers may still be cancelling.

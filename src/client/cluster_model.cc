@@ -136,7 +136,7 @@ Buffer ClusterModel::CallHolders(
     for (const std::string& holder : source.holders) {
       try {
         call.url = fmt::format("https://{}/v1/blobs/{}{}", holder, source.digest.ToHex(), path);
-        const HttpResponse response = client_.GetHttpClient().Send(call);
+        const HttpResponse response = client_.GetDownloadClient().Send(call);
         response.ThrowIfFailed();
         verify(response.body, source.digest);
         return response.body;

@@ -28,7 +28,8 @@ ClusterConfig ClusterConfig::Read(const std::string& path) {
         value.at("meta_http_addresses"),
         value.at("ca_pem"),
         value.at(is_read_only ? "read_token" : "token"),
-        {value.value("election_timeout_ms", ElectionTimeout::kDefaultMilliseconds)}};
+        {value.value("election_timeout_ms", ElectionTimeout::kDefaultMilliseconds)},
+ value.value("meta_ca_pem", "")};
     if (config.meta_http_addresses.empty()) {
       throw Error(ErrorCode::kInvalidArgument, "{}: meta_http_addresses is empty", path);
     }
@@ -42,13 +43,24 @@ ClusterConfig ClusterConfig::Read(const std::string& path) {
 }
 
 void ClusterConfig::Write(const std::string& path) const {
-  const Json value = {{"format_version", kClusterFileFormatVersion},
+  Json value = {{"format_version", kClusterFileFormatVersion},
                       {"meta_http_addresses", meta_http_addresses},
                       {"ca_pem", ca_pem},
                       {"token", token},
                       {"read_token", DeriveReadToken(token)},
                       {"election_timeout_ms", election_timeout.milliseconds}};
+  if (!meta_ca_pem.empty()) value["meta_ca_pem"] = meta_ca_pem;
   WritePrivateFile(path, value.dump(2) + "\n");
+}
+
+HttpClientOptions ClusterConfig::MakeClientOptions() const {
+  return {.tls = {.ca_pem = meta_ca_pem.empty() ? ca_pem : meta_ca_pem},
+          .token = token,
+          .verifies_host = false};
+}
+
+HttpClientOptions ClusterConfig::MakeDownloadOptions() const {
+  return {.tls = {.ca_pem = ca_pem}, .token = DeriveDownloadToken(token), .verifies_host = false};
 }
 
 }  // namespace dsgd

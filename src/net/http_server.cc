@@ -81,10 +81,22 @@ std::string ExtractToken(const std::string& authorization) {
   return decoded.substr(decoded.find(':') + 1);
 }
 
-bool HasToken(const httplib::Request& request, const std::string& token) {
-  const std::string presented = ExtractToken(request.get_header_value("Authorization"));
-  return presented.size() == token.size() &&
+bool MatchesToken(const std::string& presented, const std::string& token) {
+  return !token.empty() && presented.size() == token.size() &&
          CRYPTO_memcmp(presented.data(), token.data(), token.size()) == 0;
+}
+
+// What the token of a request allows on its path.
+enum class Access : uint8_t { kNone, kStatus, kAll };
+
+Access GetAccess(const HttpServerOptions& options, const httplib::Request& request) {
+  const std::string presented = ExtractToken(request.get_header_value("Authorization"));
+  if (MatchesToken(presented, options.token)) return Access::kAll;
+  if (MatchesToken(presented, options.download_token) ||
+      MatchesToken(DeriveDownloadToken(presented), options.download_token)) {
+    return request.path.starts_with(kDownloadPathPrefix) ? Access::kAll : Access::kStatus;
+  }
+  return MatchesToken(presented, options.read_token) ? Access::kStatus : Access::kNone;
 }
 
 // A browser attaches stored Basic credentials even to a request that another site made it send.
@@ -145,18 +157,17 @@ void WriteError(int status, const std::string& message, httplib::Response& respo
 constexpr const char* kReadTokenError =
     "the read token allows only the status page, metrics, health probes and status requests";
 
-// Runs before the request's body is read, so only the holder of `token` can send one.
-httplib::Server::HandlerResponse CheckAccess(const std::string& token,
-                                             const std::string& read_token,
+// Runs before the request's body is read, so only Access::kAll can send one.
+httplib::Server::HandlerResponse CheckAccess(const HttpServerOptions& options,
                                              const httplib::Request& request,
                                              httplib::Response& response) {
-  const bool has_token = HasToken(request, token);
+  const Access access = GetAccess(options, request);
   const bool may_have_body = request.method != "GET" || request.has_header("Transfer-Encoding") ||
                              request.get_header_value_u64("Content-Length") != 0;
-  if (!has_token && !HasToken(request, read_token)) {
+  if (access == Access::kNone) {
     response.set_header("WWW-Authenticate", "Basic realm=\"dsgd\"");
     WriteError(401, "the request lacks the cluster's token", response);
-  } else if (!has_token && may_have_body) {
+  } else if (access == Access::kStatus && may_have_body) {
     WriteError(403, kReadTokenError, response);
   } else if (IsCrossOrigin(request)) {
     WriteError(403, "cross-origin requests are not allowed", response);
@@ -197,15 +208,17 @@ class HttpServer::State {
   httplib::SSLServer server;
   int port = 0;
   std::thread accept_thread;
-  std::string token;
-  size_t max_request_bytes = 0;
+  HttpServerOptions options;  // With the derived tokens.
 };
 
 HttpServer::HttpServer(const HttpServerOptions& options)
     : state_(std::make_unique<State>(options.identity)) {
-  DSGD_CHECK(!options.token.empty());
-  state_->token = options.token;
-  state_->max_request_bytes = options.max_request_bytes;
+  state_->options = options;
+  if (!options.token.empty()) {
+    state_->options.read_token = DeriveReadToken(options.token);
+    state_->options.download_token = DeriveDownloadToken(options.token);
+  }
+  DSGD_CHECK(!state_->options.download_token.empty());
   httplib::Server& server = state_->server;
   CheckOpenSsl(server.is_valid(), "load the HTTPS certificate");
   server.new_task_queue = [] { return new ConnectionThreads(); };
@@ -217,8 +230,7 @@ HttpServer::HttpServer(const HttpServerOptions& options)
   server.set_write_timeout(std::chrono::seconds(30));
   server.set_payload_max_length(kMaxUploadBytes);
   server.set_default_headers({{"X-Content-Type-Options", "nosniff"}});
-  server.set_pre_routing_handler(
-      std::bind_front(CheckAccess, options.token, DeriveReadToken(options.token)));
+  server.set_pre_routing_handler(std::bind_front(CheckAccess, state_->options));
   server.set_error_handler([](const httplib::Request&, httplib::Response& response) {
     if (response.has_header("Content-Type")) return;
     WriteError(response.status, httplib::status_message(response.status), response);
@@ -246,8 +258,8 @@ void HttpServer::AddRoute(const std::string& method, const std::string& pattern,
   const httplib::Server::Handler adapter =
       [state = state_.get(), serve = AdaptHandler(std::move(handler))](
           const httplib::Request& request, httplib::Response& response) {
-        if (!HasToken(request, state->token)) return WriteError(403, kReadTokenError, response);
-        if (request.body.size() > state->max_request_bytes)
+        if (GetAccess(state->options, request) != Access::kAll) return WriteError(403, kReadTokenError, response);
+        if (request.body.size() > state->options.max_request_bytes)
           return WriteError(413, httplib::status_message(413), response);
         serve(request, response);
       };
@@ -262,7 +274,7 @@ void HttpServer::AddStatusRoute(const std::string& pattern, HttpHandler handler)
   state_->server.Get(pattern, AdaptHandler(std::move(handler)));
 }
 
-// CheckAccess refuses a POST with the read token.
+// CheckAccess refuses a POST with a derived token.
 void HttpServer::AddUploadRoute(const std::string& pattern, HttpHandler handler) {
   state_->server.Post(pattern, AdaptHandler(std::move(handler)));
 }

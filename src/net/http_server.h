@@ -30,6 +30,10 @@ struct HttpServerOptions {
   CertifiedKey identity;
   std::string token;  // Allows every route, as a bearer token or as the Basic password.
   size_t max_request_bytes = size_t{1} << 20;
+  // Instead of `token`, for a server that has only status and download routes: the tokens that are
+  // derived from it (read_token.h).
+  std::string read_token;
+  std::string download_token;
 };
 
 class HttpServer {

@@ -10,15 +10,25 @@
 #include "net/openssl.h"
 
 namespace dsgd {
+namespace {
 
-std::string DeriveReadToken(const std::string& token) {
-  constexpr std::string_view kLabel = "dsgd read token";
+std::string DeriveToken(const std::string& token, std::string_view label) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   CheckOpenSsl(HMAC(EVP_sha256(), token.data(), static_cast<int>(token.size()),
-                    reinterpret_cast<const unsigned char*>(kLabel.data()), kLabel.size(),
+                    reinterpret_cast<const unsigned char*>(label.data()), label.size(),
                     digest.data(), nullptr) != nullptr,
-               "derive the read token");
+               "derive a token");
   return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+}  // namespace
+
+std::string DeriveReadToken(const std::string& token) {
+  return DeriveToken(token, "dsgd read token");
+}
+
+std::string DeriveDownloadToken(const std::string& token) {
+  return DeriveToken(token, "dsgd download token");
 }
 
 }  // namespace dsgd

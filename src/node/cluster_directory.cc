@@ -148,12 +148,12 @@ void ClusterDirectory::ReplaceCredentials() {
   WritePrivateFile(path_ / "authority/ca.pem", authority.certificate_pem);
   WritePrivateFile(path_ / "authority/key.pem", authority.private_key_pem);
   const std::string token = GenerateToken();
-  for (NodeConfig& node : nodes_) node.token = token;
+  for (NodeConfig& node : nodes_) node.SetTokens(token);
   WriteNodes(authority, 0, {});
   ClusterConfig{nodes_.front().meta_http_addresses,
                 authority.certificate_pem,
                 token,
-                {nodes_.front().election_timeout_ms}}
+                {nodes_.front().election_timeout_ms}, ExcludeWorkers(authority)}
       .Write(GetClusterFile());
   for (const char* name : {"authority", "config", "."}) SyncPath(path_ / name);
 }
@@ -203,6 +203,7 @@ void ClusterDirectory::AddNode(const NodePlan& plan, NodeConfig config) {
   if (plan.host == kSharedHost) config.name = "worker-shared";
   config.directory = path_ / "config" / config.name;
   config.role = plan.role;
+  config.SetTokens(config.token);
   config.data_directory = plan.data_root.empty()
                               ? fs::path(config.data_directory).replace_filename(config.name)
                               : fs::path(plan.data_root) / config.name;

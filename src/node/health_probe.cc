@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "net/address.h"
 #include "net/asio_event_loop.h"
 #include "net/cluster_config.h"
 
@@ -12,6 +13,14 @@ constexpr std::chrono::seconds kProbeTimeout(5);
 
 std::string GetHealthPath(bool requires_readiness) {
   return requires_readiness ? "/health/ready" : "/health/live";
+}
+
+// The advertised address may be a name, and an outage of DNS must not fail every node's probe.
+std::string GetLocalHttpAddress(const NodeConfig& config) {
+  HostPort address = HostPort::Parse(config.http_listen_address);
+  if (address.host == "0.0.0.0") address.host = "127.0.0.1";
+  if (address.host == "::") address.host = "::1";
+  return address.ToString();
 }
 
 // Returns "" if the node is ready.
@@ -46,11 +55,11 @@ void RegisterHealthRoutes(HttpServer& server, EventLoop& loop, const Coordinator
 
 Json ProbeHealth(const NodeConfig& config, bool requires_readiness) {
   const ClusterConfig cluster{config.meta_http_addresses, config.GetTlsFiles().Read().ca_pem,
-                              config.token};
+                              config.token.empty() ? config.read_token : config.token};
   try {
     const HttpResponse response =
         HttpClient(cluster.MakeClientOptions())
-            .Send({.url = "https://" + config.http_address + GetHealthPath(requires_readiness),
+            .Send({.url = "https://" + GetLocalHttpAddress(config) + GetHealthPath(requires_readiness),
                    .timeout = kProbeTimeout});
     response.ThrowIfFailed();
     return response.ParseJson();

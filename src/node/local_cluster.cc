@@ -134,11 +134,12 @@ class ClusterObserver {
  public:
   explicit ClusterObserver(const ClusterDirectory& directory)
       : config_(ClusterConfig::Read(directory.GetClusterFile())),
-        client_(config_.MakeClientOptions()) {}
+        client_(config_.MakeClientOptions()),
+        status_client_(config_.MakeDownloadOptions()) {}
 
   std::optional<HttpResponse> RequestCluster(const std::string& http_address) {
     try {
-      return client_.Send({.url = "https://" + http_address + "/v1/cluster", .timeout = 1s});
+      return status_client_.Send({.url = "https://" + http_address + "/v1/cluster", .timeout = 1s});
     } catch (const Error&) {
       return std::nullopt;
     }
@@ -193,6 +194,7 @@ class ClusterObserver {
  private:
   ClusterConfig config_;
   HttpClient client_;
+  HttpClient status_client_;  // It may call a worker.
 };
 
 // Returns false on a timeout, and throws if one of `processes` exits.

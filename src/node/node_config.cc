@@ -1,11 +1,13 @@
 #include "node/node_config.h"
 
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "base/json.h"
 #include "io/location.h"
 #include "net/address.h"
 #include "net/private_file.h"
+#include "net/read_token.h"
 #include "node/process_setup.h"
 
 namespace dsgd {
@@ -13,7 +15,7 @@ namespace dsgd {
 NLOHMANN_JSON_SERIALIZE_ENUM(NodeRole, {{NodeRole::kWorker, "worker"}, {NodeRole::kMeta, "meta"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetaNodeAddress, name, peer_address, etcd_client_port,
                                    etcd_peer_port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeConfig, name, role, cluster_id, token, failure_domain,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeConfig, name, role, cluster_id, token, read_token, download_token, failure_domain,
                                    data_directory, address, http_address, listen_address,
                                    http_listen_address, dial_addresses, encrypt_loopback,
                                    meta_nodes, meta_http_addresses, etcd_endpoints, etcd_binary,
@@ -26,11 +28,15 @@ namespace {
 
 constexpr int kFormatVersion = 3;
 constexpr uint32_t kMaxThreadCount = 4096;
+constexpr std::array kTokenKeys = {"token", "read_token", "download_token"};
 
 Json Encode(const NodeConfig& config) {
   Json value = config;
   value["format_version"] = kFormatVersion;
   if (config.allowed_roots.empty()) value["allowed_roots"] = nullptr;
+  for (const char* key : kTokenKeys) {
+    if (value.at(key) == "") value.erase(key);
+  }
   return value;
 }
 
@@ -57,7 +63,7 @@ NodeConfig Decode(Json value) {
     throw Error(ErrorCode::kInvalidArgument, "expected a JSON object with format_version {}",
                 kFormatVersion);
   }
-  // Tuning fields may be left out. The identity, the token and allowed_roots have no safe default.
+  // Tuning fields may be left out. The identity and allowed_roots have no safe default.
   Json complete = value;
   const Json defaults = NodeConfig();
   for (const char* key :
@@ -66,6 +72,7 @@ NodeConfig Decode(Json value) {
         "election_timeout_ms"}) {
     complete.emplace(key, defaults[key]);
   }
+  for (const char* key : kTokenKeys) complete.emplace(key, "");
   if (value.at("allowed_roots") == Json::array()) {
     throw Error(ErrorCode::kInvalidArgument,
                 "allowed_roots is empty: list the locations that jobs may use, or set it to null "
@@ -74,7 +81,8 @@ NodeConfig Decode(Json value) {
   if (value.at("allowed_roots").is_null()) complete["allowed_roots"] = Json::array();
   NodeConfig config = complete;
   // The round trip finds misspelled fields, and values that the conversion has changed.
-  const Json encoded = Encode(config);
+  Json encoded = Encode(config);
+  for (const char* key : kTokenKeys) encoded.emplace(key, "");
   for (const auto& [key, field] : value.items()) {
     if (!encoded.contains(key)) throw Error(ErrorCode::kInvalidArgument, "unknown field {:?}", key);
     if (encoded[key] != field) throw Error(ErrorCode::kInvalidArgument, "invalid {}", key);
@@ -87,8 +95,13 @@ void Validate(const NodeConfig& config) {
        {config.address, config.http_address, config.listen_address, config.http_listen_address}) {
     HostPort::Parse(address);
   }
-  if (config.name.empty() || config.token.empty() || config.data_directory.empty()) {
-    throw Error(ErrorCode::kInvalidArgument, "name, token and data_directory must not be empty");
+  if (config.name.empty() || config.data_directory.empty()) {
+    throw Error(ErrorCode::kInvalidArgument, "name and data_directory must not be empty");
+  }
+  if (config.token.empty() && (config.role == NodeRole::kMeta || config.read_token.empty() ||
+                               config.download_token.empty())) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "a meta node needs token, and a worker read_token and download_token");
   }
   for (const std::string& root : config.allowed_roots) ValidateLocation(root);
   if (config.meta_nodes.empty() || config.meta_nodes.size() != config.meta_http_addresses.size()) {
@@ -125,6 +138,13 @@ NodeConfig NodeConfig::Read(const std::filesystem::path& path) {
 void NodeConfig::Write() const {
   if (std::filesystem::exists(GetPath()) && Encode(Read(GetPath())) == Encode(*this)) return;
   WritePrivateFile(GetPath(), Encode(*this).dump(2) + "\n");
+}
+
+void NodeConfig::SetTokens(const std::string& api_token) {
+  const bool is_meta = role == NodeRole::kMeta;
+  read_token = is_meta ? "" : DeriveReadToken(api_token);
+  download_token = is_meta ? "" : DeriveDownloadToken(api_token);
+  token = is_meta ? api_token : "";
 }
 
 std::filesystem::path NodeConfig::GetDataDirectory() const {

@@ -20,6 +20,9 @@ struct NodeConfig {
   // format, so that an upgrade can be undone.
   void Write() const;
 
+  // Sets the tokens that `role` needs.
+  void SetTokens(const std::string& api_token);
+
   std::filesystem::path GetPath() const { return directory / "node.json"; }
   std::filesystem::path GetDataDirectory() const;
   std::filesystem::path GetEtcdBinary() const;
@@ -33,7 +36,11 @@ struct NodeConfig {
   std::string name;
   NodeRole role = NodeRole::kWorker;
   std::string cluster_id;
+  // A meta node has the API token, and a worker only the two that are derived from it. The workers'
+  // files of release 0.6.0 have the API token too.
   std::string token;
+  std::string read_token;
+  std::string download_token;
   std::string failure_domain;
   std::string data_directory;  // Absolute, or relative to `directory`.
 

@@ -1,3 +1,4 @@
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "base/cpu_time.h"
@@ -16,6 +17,10 @@ namespace dsgd {
 
 void RunWorkerNode(const NodeConfig& config) {
   SetUpNodeProcess(config.name);
+  if (!config.token.empty()) {
+    spdlog::warn("{} has the API token, which no worker needs: run `dsgd cluster replace-credentials`",
+                 config.GetPath().string());
+  }
   NodeRuntime runtime(config);
   SetProcessMemoryLimit(runtime.identity.memory_limit_bytes);
   // With its own threads, so that it never delays a blob: one for a write, and the others for

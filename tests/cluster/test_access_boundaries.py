@@ -90,6 +90,54 @@ def test_etcd_refuses_the_certificate_of_a_worker(shared_cluster, port_name):
         request_etcd(shared_cluster, "worker-0", port_name)
 
 
+def test_a_worker_holds_no_token_that_changes_the_catalog(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--meta-nodes", 1)
+    cluster.worker_count = 2  # An added worker's configuration is a copy of a meta node's.
+    cluster.start()
+    digest = cluster.run_json("submit", "synthetic:ratings=5000", "--model", "m", "--wait")["digest"]
+    backup = cluster.request("meta-0", "/v1/cluster/backup")[1]
+    api_token = json.loads(cluster.cluster_file.read_text())["token"]
+    for name in cluster.list_nodes("worker"):
+        assert api_token not in cluster.get_config_path(name).read_text()
+        for key in ("read_token", "download_token"):
+            headers = {"Authorization": f"Bearer {cluster.read_config(name)[key]}"}
+            for path, body in (
+                ("/v1/models/m/delete", {"version": 1}),
+                ("/v1/cluster/restore", backup),
+                ("/v1/cluster/backup", None),
+            ):
+                try:
+                    assert cluster.request("meta-0", path, body, headers)[0] == 403
+                except OSError:
+                    assert body is not None  # The server closes without reading a body.
+    assert cluster.run_json("model", "export", "m", "--output", tmp_path / "m")["digest"] == digest
+    shard = json.loads(cluster.request("meta-0", "/v1/models/m/versions/1")[1])["shards"][0]
+    for name in cluster.list_nodes():  # The API token still allows downloads.
+        assert cluster.request(name, f"/v1/blobs/{shard['digest']}")[0] == 200
+
+
+def test_a_client_presents_the_api_token_to_no_worker(shared_cluster, tmp_path):
+    config = json.loads(shared_cluster.cluster_file.read_text())
+    config["meta_http_addresses"] = [shared_cluster.read_config("worker-0")["http_address"]]
+    (tmp_path / "cluster.json").write_text(json.dumps(config))
+    options = ("--cluster", tmp_path / "cluster.json", "--cluster-timeout", 5)
+    assert "certificate" in run_dsgd("model", "list", *options, expected_exit_code=None).stderr
+
+
+def test_a_worker_with_the_configuration_of_release_0_6_0_serves_shards(start_cluster, tmp_path):
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    cluster.stop()
+    token = cluster.read_config("meta-0")["token"]
+    for name in cluster.list_nodes("worker"):
+        config = cluster.read_config(name) | {"token": token, "format_version": 2}
+        del config["read_token"], config["download_token"]
+        cluster.get_config_path(name).write_text(json.dumps(config))
+    cluster.start()
+    digest = cluster.run_json("submit", "synthetic:ratings=5000", "--model", "m", "--wait")["digest"]
+    assert cluster.run_json("model", "export", "m", "--output", tmp_path / "m")["digest"] == digest
+    assert "replace-credentials" in cluster.read_log("worker-0")
+
+
 def test_a_meta_node_with_the_certificate_of_a_worker_is_refused(start_cluster):
     cluster = start_cluster(1, "--meta-nodes", 3)
     for name in ("certificate.pem", "key.pem"):

@@ -102,7 +102,7 @@ def test_replacing_the_credentials_keeps_every_node_with_its_data(tmp_path):
     shutil.rmtree(cluster.directory / "authority")
     cluster.worker_count = 3
     old_cluster_file = shutil.copy(cluster.cluster_file, tmp_path)
-    old_token = cluster.read_config("worker-1")["token"]
+    old_token = cluster.read_config("meta-0")["token"]
     run_dsgd("cluster", "replace-credentials", "--directory", cluster.directory)
     with cluster:
         export = cluster.run_json("model", "export", "m", "--output", tmp_path / "m")

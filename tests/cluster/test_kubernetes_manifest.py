@@ -13,11 +13,16 @@ from test_deployment import choose_base_port
 MANIFEST = (REPOSITORY / "deploy/kubernetes.yaml").read_text()
 
 
+def get_stateful_set(name):
+    header = f"kind: StatefulSet\nmetadata: {{name: {name},"
+    return next(text for text in MANIFEST.split("\n---\n") if header in text)
+
+
 class Pod:
     """Its volumes are under `root`."""
 
-    def __init__(self, kind, root, **variables):
-        document = next(text for text in MANIFEST.split("\n---\n") if f"kind: {kind}\n" in text)
+    def __init__(self, role, root, **variables):
+        document = get_stateful_set(role)
         document = re.sub(r"/etc/dsgd|/var/lib/dsgd", lambda path: f"{root}{path[0]}", document)
         commands = [json.loads(text) for text in re.findall("command: (.*)", document)]
         *self.init_commands, self.command, self.liveness_probe, self.readiness_probe = commands
@@ -50,6 +55,25 @@ class Pod:
         assert self.run_command(self.liveness_probe)
 
 
+def test_the_kubelet_cannot_reclaim_a_data_directory():
+    for name in ("meta", "worker"):
+        pod, _, claims = get_stateful_set(name).partition("volumeClaimTemplates:")
+        assert "{name: data, mountPath: /var/lib/dsgd}" in pod
+        assert "name: data" not in pod.partition(" volumes:")[2]
+        assert "metadata: {name: data}" in claims
+
+
+def test_the_probes_resolve_no_name(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--meta-nodes", 1)
+    for name in cluster.list_nodes():
+        config = cluster.read_config(name)
+        port = config["http_address"].rpartition(":")[2]
+        config |= {"http_address": f"a.invalid:{port}", "http_listen_address": f"0.0.0.0:{port}"}
+        directory = shutil.copytree(cluster.get_config_path(name).parent, tmp_path / name)
+        (directory / "node.json").write_text(json.dumps(config))
+        assert run_dsgd_json("health", "--config", directory / "node.json")["name"] == name
+
+
 def test_a_rollout_of_the_workers_keeps_a_version(tmp_path):
     admin = tmp_path / "admin"
     run_dsgd(
@@ -65,12 +89,12 @@ def test_a_rollout_of_the_workers_keeps_a_version(tmp_path):
 
         def start_worker(index):
             variables = {"POD_IP": f"127.0.0.{index + 3}", "NODE_NAME": f"node-{index % 4}"}
-            pod = Pod("Deployment", tmp_path / f"worker-{index}", **variables)
+            pod = Pod("worker", tmp_path / f"worker-{index}", **variables)
             pod.mount_secret("etc/dsgd", (admin / "config/worker-shared").iterdir())
             pod.start(cleanup)
             return pod
 
-        meta = Pod("StatefulSet", tmp_path / "meta", POD_NAME="meta-0")
+        meta = Pod("meta", tmp_path / "meta", POD_NAME="meta-0")
         meta.mount_secret("etc/dsgd-secret", [tmp_path / "meta.tar"])
         meta.start(cleanup)
         workers = [start_worker(index) for index in range(4)]
