@@ -29,7 +29,7 @@ ClusterConfig ClusterConfig::Read(const std::string& path) {
         value.at("ca_pem"),
         value.at(is_read_only ? "read_token" : "token"),
         {value.value("election_timeout_ms", ElectionTimeout::kDefaultMilliseconds)},
- value.value("meta_ca_pem", "")};
+        value.value("meta_ca_pem", "")};
     if (config.meta_http_addresses.empty()) {
       throw Error(ErrorCode::kInvalidArgument, "{}: meta_http_addresses is empty", path);
     }
@@ -44,11 +44,11 @@ ClusterConfig ClusterConfig::Read(const std::string& path) {
 
 void ClusterConfig::Write(const std::string& path) const {
   Json value = {{"format_version", kClusterFileFormatVersion},
-                      {"meta_http_addresses", meta_http_addresses},
-                      {"ca_pem", ca_pem},
-                      {"token", token},
-                      {"read_token", DeriveReadToken(token)},
-                      {"election_timeout_ms", election_timeout.milliseconds}};
+                {"meta_http_addresses", meta_http_addresses},
+                {"ca_pem", ca_pem},
+                {"token", token},
+                {"read_token", DeriveReadToken(token)},
+                {"election_timeout_ms", election_timeout.milliseconds}};
   if (!meta_ca_pem.empty()) value["meta_ca_pem"] = meta_ca_pem;
   WritePrivateFile(path, value.dump(2) + "\n");
 }

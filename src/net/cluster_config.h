@@ -10,8 +10,8 @@
 namespace dsgd {
 
 // Stored as {"format_version": 1, "meta_http_addresses": [...], "ca_pem": "...", "token": "...",
-// "read_token": "...", "election_timeout_ms": 500, "meta_ca_pem": "..."}. A file without "token" gives a client that
-// presents the read token.
+// "read_token": "...", "election_timeout_ms": 500, "meta_ca_pem": "..."}. A file without "token"
+// gives a client that presents the read token.
 struct ClusterConfig {
   // Throws kInvalidArgument if the file is missing or malformed.
   static ClusterConfig Read(const std::string& path);

@@ -258,7 +258,8 @@ void HttpServer::AddRoute(const std::string& method, const std::string& pattern,
   const httplib::Server::Handler adapter =
       [state = state_.get(), serve = AdaptHandler(std::move(handler))](
           const httplib::Request& request, httplib::Response& response) {
-        if (GetAccess(state->options, request) != Access::kAll) return WriteError(403, kReadTokenError, response);
+        if (GetAccess(state->options, request) != Access::kAll)
+          return WriteError(403, kReadTokenError, response);
         if (request.body.size() > state->options.max_request_bytes)
           return WriteError(413, httplib::status_message(413), response);
         serve(request, response);

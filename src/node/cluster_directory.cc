@@ -153,7 +153,8 @@ void ClusterDirectory::ReplaceCredentials() {
   ClusterConfig{nodes_.front().meta_http_addresses,
                 authority.certificate_pem,
                 token,
-                {nodes_.front().election_timeout_ms}, ExcludeWorkers(authority)}
+                {nodes_.front().election_timeout_ms},
+                ExcludeWorkers(authority)}
       .Write(GetClusterFile());
   for (const char* name : {"authority", "config", "."}) SyncPath(path_ / name);
 }

@@ -57,10 +57,10 @@ Json ProbeHealth(const NodeConfig& config, bool requires_readiness) {
   const ClusterConfig cluster{config.meta_http_addresses, config.GetTlsFiles().Read().ca_pem,
                               config.token.empty() ? config.read_token : config.token};
   try {
-    const HttpResponse response =
-        HttpClient(cluster.MakeClientOptions())
-            .Send({.url = "https://" + GetLocalHttpAddress(config) + GetHealthPath(requires_readiness),
-                   .timeout = kProbeTimeout});
+    const HttpResponse response = HttpClient(cluster.MakeClientOptions())
+                                      .Send({.url = "https://" + GetLocalHttpAddress(config) +
+                                                    GetHealthPath(requires_readiness),
+                                             .timeout = kProbeTimeout});
     response.ThrowIfFailed();
     return response.ParseJson();
   } catch (const Error& error) {

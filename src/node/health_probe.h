@@ -12,7 +12,8 @@ namespace dsgd {
 // that has just started also waits for CoordinatorLink::HasRepairEnded.
 void RegisterHealthRoutes(HttpServer& server, EventLoop& loop, const CoordinatorLink& link);
 
-// Returns the reply of one of those routes, from this host. Throws kUnavailable if it fails or times out.
+// Returns the reply of one of those routes, from this host. Throws kUnavailable if it fails or
+// times out.
 Json ProbeHealth(const NodeConfig& config, bool requires_readiness);
 
 }  // namespace dsgd

@@ -15,14 +15,14 @@ namespace dsgd {
 NLOHMANN_JSON_SERIALIZE_ENUM(NodeRole, {{NodeRole::kWorker, "worker"}, {NodeRole::kMeta, "meta"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetaNodeAddress, name, peer_address, etcd_client_port,
                                    etcd_peer_port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeConfig, name, role, cluster_id, token, read_token, download_token, failure_domain,
-                                   data_directory, address, http_address, listen_address,
-                                   http_listen_address, dial_addresses, encrypt_loopback,
-                                   meta_nodes, meta_http_addresses, etcd_endpoints, etcd_binary,
-                                   allowed_roots, thread_count, memory_limit_bytes,
-                                   host_worker_count, segment_cache_bytes, trace_file,
-                                   initial_worker_count, shutdown_grace_seconds,
-                                   election_timeout_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeConfig, name, role, cluster_id, token, read_token,
+                                   download_token, failure_domain, data_directory, address,
+                                   http_address, listen_address, http_listen_address,
+                                   dial_addresses, encrypt_loopback, meta_nodes,
+                                   meta_http_addresses, etcd_endpoints, etcd_binary, allowed_roots,
+                                   thread_count, memory_limit_bytes, host_worker_count,
+                                   segment_cache_bytes, trace_file, initial_worker_count,
+                                   shutdown_grace_seconds, election_timeout_ms)
 
 namespace {
 

@@ -102,7 +102,11 @@ NodeRuntime::NodeRuntime(const NodeConfig& config)
       link(identity, ListMetaAddresses(config), loop, network, &catalog,
            {config.election_timeout_ms}),
       blobs(loop, network, link, blob_disk, disk_pool),
-      http_server({.listen_address = config.http_listen_address, .identity = credentials.identity, .token = config.token, .read_token = config.read_token, .download_token = config.download_token}) {
+      http_server({.listen_address = config.http_listen_address,
+                   .identity = credentials.identity,
+                   .token = config.token,
+                   .read_token = config.read_token,
+                   .download_token = config.download_token}) {
   RegisterBlobRoutes(http_server, blobs);
   RegisterHealthRoutes(http_server, loop, link);
   MonitorCertificate(loop, identity);

@@ -18,8 +18,9 @@ namespace dsgd {
 void RunWorkerNode(const NodeConfig& config) {
   SetUpNodeProcess(config.name);
   if (!config.token.empty()) {
-    spdlog::warn("{} has the API token, which no worker needs: run `dsgd cluster replace-credentials`",
-                 config.GetPath().string());
+    spdlog::warn(
+        "{} has the API token, which no worker needs: run `dsgd cluster replace-credentials`",
+        config.GetPath().string());
   }
   NodeRuntime runtime(config);
   SetProcessMemoryLimit(runtime.identity.memory_limit_bytes);

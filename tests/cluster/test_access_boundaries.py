@@ -94,7 +94,9 @@ def test_a_worker_holds_no_token_that_changes_the_catalog(start_cluster, tmp_pat
     cluster = start_cluster(1, "--meta-nodes", 1)
     cluster.worker_count = 2  # An added worker's configuration is a copy of a meta node's.
     cluster.start()
-    digest = cluster.run_json("submit", "synthetic:ratings=5000", "--model", "m", "--wait")["digest"]
+    digest = cluster.run_json("submit", "synthetic:ratings=5000", "--model", "m", "--wait")[
+        "digest"
+    ]
     backup = cluster.request("meta-0", "/v1/cluster/backup")[1]
     api_token = json.loads(cluster.cluster_file.read_text())["token"]
     for name in cluster.list_nodes("worker"):
@@ -133,7 +135,9 @@ def test_a_worker_with_the_configuration_of_release_0_6_0_serves_shards(start_cl
         del config["read_token"], config["download_token"]
         cluster.get_config_path(name).write_text(json.dumps(config))
     cluster.start()
-    digest = cluster.run_json("submit", "synthetic:ratings=5000", "--model", "m", "--wait")["digest"]
+    digest = cluster.run_json("submit", "synthetic:ratings=5000", "--model", "m", "--wait")[
+        "digest"
+    ]
     assert cluster.run_json("model", "export", "m", "--output", tmp_path / "m")["digest"] == digest
     assert "replace-credentials" in cluster.read_log("worker-0")
 

@@ -97,6 +97,19 @@ TEST(RepairCost, AnAwaitedWorkerCountsAsNoReplica) {
       UseSlowRepairs);
 }
 
+TEST(RepairCost, AStallWithoutAKnownCauseHasAWaitingReason) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForEpoch(2);
+        EXPECT_FALSE(script.GetStatus().contains("waiting_reason"));
+        const auto& names = script.cluster.worker_names;
+        for (const std::string& name : names) script.faults.CutOffFor({name}, names, 30s);
+        script.RunFor(15s);
+        EXPECT_TRUE(script.GetStatus().contains("waiting_reason"));
+      },
+      UseSlowRepairs, /*seed_count=*/2);
+}
+
 TEST(RepairCost, ASegmentWithOneReplicaGetsASecond) {
   ExpectScriptToPass(
       [](Script& script) {

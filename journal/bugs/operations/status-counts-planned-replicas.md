@@ -6,7 +6,8 @@ While a job awaited a dead worker, `under_replicated` was 0 and `replicas` 3, an
 **Cause.** All four came from the placement planner's view, in which a deferred repair is no work and an awaited worker is healthy.
 
 **Fix.** `ListReplicaHealth` is the view of what exists, and gives the counts. A new worker is ready once no segment has fewer replicas than the healthy workers could hold.
-The replacement of a leaving worker is never deferred, so a paced restart with SIGTERM does not wait for the commit. A job that awaits a worker says so.
+The replacement of a leaving worker is never deferred, so a paced restart with SIGTERM does not wait for the commit. A job that awaits a worker says so,
+and one that has stalled for 10 s has a `waiting_reason` even if no cause is known.
 
 **Cost.** After a crash late in a job, or if memory holds fewer replicas, a new worker is ready only at the commit. A planned exit late in a job delays a pass by one join.
 Ending the deferral whenever a worker awaits readiness was rejected: every supervisor restarts a crashed worker, so no repair would be deferred.

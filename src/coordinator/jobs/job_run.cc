@@ -35,6 +35,7 @@ using namespace std::chrono_literals;
 using Command = proto::job::Command;
 
 constexpr Duration kTickInterval = 100ms;
+constexpr Duration kMinStallTime = 10s;  // For the status, if no cause is known.
 // A large cluster's events are handled in batches, since each step looks at every node.
 constexpr Duration kAdvanceDelayPer100Nodes = 2ms;
 // Without an event, only a timeout can change the placement.
@@ -110,8 +111,16 @@ class JobRun::State {
       return {JobWait::kFault,
               "the shards are not reaching three disks; check the workers' disks and links"};
     }
-    std::string reason = memory_.GetWaitingReason();
-    return {reason.empty() ? JobWait::kNone : JobWait::kTransfer, std::move(reason)};
+    if (std::string reason = memory_.GetWaitingReason(); !reason.empty())
+      return {JobWait::kTransfer, std::move(reason)};
+    // Attempts to repair count as the workers' progress.
+    if (GetPhase(state_) == RunPhase::kTraining && IsRebuildingReplicas() &&
+        GetTime() - attempt_->passes.GetAdvanceTime() > kMinStallTime) {
+      return {JobWait::kFault, "training makes no progress while segments lack replicas"};
+    }
+    if (GetTime() - std::max(monitor_.GetProgressTime(), delayed_at_) <= kMinStallTime) return {};
+    return {JobWait::kFault,
+            "no worker reports progress; check the workers' links, disks and logs"};
   }
 
   bool HasAbsentWorkers() const { return monitor_.CountAbsentWorkers() > 0; }

@@ -246,7 +246,7 @@ bool AttemptController::LacksReplicas(const RunState& state) const {
 
 AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_replicas_needed,
                                                Instant now) {
-  defers_repairs_ = repairs_.DefersRepairs(spec_, state, workers_, now.unix_ms);
+  defers_repairs_ = repairs_.DefersRepairs(spec_, state, workers_, now);
   RunState next = state;
   FillRing(spec_, workers_, next);
   if (!is_ingesting_) SpreadRingPositions(spec_, workers_, next);

@@ -30,7 +30,7 @@ bool PassSequencer::RecordStatus(const std::string& worker, const proto::job::Wo
   if (pass_ && status.has_pass() && status.pass() == pass_->spec.index &&
       status.finished_sub_epochs() > finished_sub_epochs_) {
     finished_sub_epochs_ = status.finished_sub_epochs();
-    progressed_at_ = now;
+    advanced_at_ = progressed_at_ = now;
   }
   ForgetWorker(worker);  // If it has dropped the run, it no longer holds the pass that it reported.
   if (!status.has_pass() || status.pass() < newest_worker_pass_) return false;
@@ -114,7 +114,7 @@ BarrierStep PassSequencer::CheckBarrier(const RunState& state) const {
 void PassSequencer::SetPass(PassRelease pass, TimePoint now) {
   pass_ = std::move(pass);
   finished_sub_epochs_ = 0;
-  progressed_at_ = now;
+  advanced_at_ = progressed_at_ = now;
 }
 
 uint32_t PassSequencer::CountUncommittedSubEpochs(const RunState& state) const {

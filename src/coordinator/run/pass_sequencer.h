@@ -48,6 +48,8 @@ class PassSequencer {
   void ForgetWorker(const std::string& worker);
   void ReceivePass(Buffer encoded_spec) { received_pass_ = std::move(encoded_spec); }
   void RecordProgress(TimePoint now) { progressed_at_ = now; }
+  // Returns when a pass last started or a sub-epoch ended.
+  TimePoint GetAdvanceTime() const { return advanced_at_; }
   PassBarrier& GetBarrier() { return barrier_; }
 
   std::optional<AttemptEnd> CheckProgress(TimePoint now) const;
@@ -76,6 +78,7 @@ class PassSequencer {
   TimePoint requested_at_;
   Buffer received_pass_;
   TimePoint progressed_at_;
+  TimePoint advanced_at_ = progressed_at_;
 };
 
 // Returns whether `spec` follows the validation, so that the quality gate can decide.

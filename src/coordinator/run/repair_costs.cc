@@ -72,13 +72,17 @@ Duration ComputeSilenceTimeout(const JobRunSpec& spec, const RunState& state,
 }
 
 // The current epoch counts in full, and so do the passes after the last one.
-double RepairSchedule::EstimateRemainingSeconds(const RunState& state, int64_t unix_ms) {
+double RepairSchedule::EstimateRemainingSeconds(const RunState& state, Instant now) {
   const uint32_t epoch_count = state.epochs_committed();
   if (GetPhase(state) == RunPhase::kTraining) {
-    const double seconds = static_cast<double>(GetRetainedTrainingMs(state, unix_ms)) / 1e3;
+    const double seconds = static_cast<double>(GetRetainedTrainingMs(state, now.unix_ms)) / 1e3;
     if (std::exchange(epoch_count_, epoch_count) < epoch_count)
       epoch_seconds_ = seconds / epoch_count;
-    epoch_seconds_ = std::max(epoch_seconds_, seconds / (epoch_count + 1));
+    // `seconds` is too low if the clock of the leader that started the training was ahead.
+    if (!first_observation_) first_observation_.emplace(now.time, epoch_count);
+    const auto [first_time, first_count] = *first_observation_;
+    epoch_seconds_ = std::max({epoch_seconds_, seconds / (epoch_count + 1),
+                               ToSeconds(now.time - first_time) / (epoch_count - first_count + 1)});
   }
   TrainingProgress progress;
   if (!state.progress_json().empty()) ParseJsonText(state.progress_json()).get_to(progress);
@@ -86,9 +90,9 @@ double RepairSchedule::EstimateRemainingSeconds(const RunState& state, int64_t u
 }
 
 bool RepairSchedule::DefersRepairs(const JobRunSpec& spec, const RunState& state,
-                                   const WorkerView& workers, int64_t unix_ms) {
+                                   const WorkerView& workers, Instant now) {
   return !IsBeforeTraining(state) &&
-         EstimateRemainingSeconds(state, unix_ms) <
+         EstimateRemainingSeconds(state, now) <
              kMinRemainingTimePerJoinTime * EstimateJoinSeconds(spec, state, workers);
 }
 

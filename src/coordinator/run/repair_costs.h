@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <utility>
 
 #include "coordinator/run/run_state.h"
 #include "coordinator/run/worker_view.h"
@@ -25,13 +27,15 @@ class RepairSchedule {
   // Returns whether the commit will make the missing copies within about three times the time that
   // a repair takes. A segment with two replicas then gets no new one. Call it for each plan.
   bool DefersRepairs(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
-                     int64_t unix_ms);
+                     Instant now);
 
  private:
-  double EstimateRemainingSeconds(const RunState& state, int64_t unix_ms);
+  double EstimateRemainingSeconds(const RunState& state, Instant now);
 
   uint32_t epoch_count_ = 0;  // At the previous call.
   double epoch_seconds_ = 0;
+  // The time and the epoch count at which this leader first saw the attempt train.
+  std::optional<std::pair<TimePoint, uint32_t>> first_observation_;
 };
 
 }  // namespace dsgd

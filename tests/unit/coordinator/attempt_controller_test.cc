@@ -92,6 +92,7 @@ TEST_F(AttemptControllerTest, ALostSlotWaitsForTheWorkerThatHasItsSnapshot) {
   SetHealth({2}, NodeHealth::kUnreachable);
   EXPECT_TRUE(IsWaiting(PlanStep()));
   EXPECT_TRUE(IsWaiting(PlanStepAfter(19s)));
+  EXPECT_THAT(controller->GetWaitingReason(), HasSubstr("cached partitions"));
   SetHealth({2}, NodeHealth::kHealthy);
   EXPECT_TRUE(IsWaiting(PlanStep()));
   SetHealth({2}, NodeHealth::kUnreachable);
@@ -100,6 +101,33 @@ TEST_F(AttemptControllerTest, ALostSlotWaitsForTheWorkerThatHasItsSnapshot) {
   EXPECT_NE(get_new_host(PlanStepAfter(1s)), "worker-2");
   workers.Start("worker-2");
   EXPECT_EQ(get_new_host(PlanStep()), "worker-2");
+}
+
+TEST_F(AttemptControllerTest, NoAttemptStartsAndNoSlotMovesDuringAnUrgentHandover) {
+  blobs.has_urgent_handover = true;
+  EXPECT_TRUE(IsWaiting(PlanStep()));
+  EXPECT_THAT(controller->GetWaitingReason(), HasSubstr("handing over"));
+  blobs.has_urgent_handover = false;
+  StartAttempt();
+  for (FakeWorkers::Worker& worker : workers.processes)
+    worker.status.set_ingest_state(WorkerView::Status::RUNNING);
+  SetHealth({2}, NodeHealth::kGone);
+  blobs.has_urgent_handover = true;
+  EXPECT_TRUE(IsWaiting(PlanStep()));
+  blobs.has_urgent_handover = false;
+  EXPECT_EQ(std::get<NewPlacement>(PlanStep()).state.placement().slot_moves_size(), 1);
+}
+
+TEST_F(AttemptControllerTest, AnEarlierLeadersFastClockDefersNoRepair) {
+  StartTraining();
+  state.set_timer_started_at_ms(GetInstant().unix_ms + 600'000);
+  state.set_progress_json(Json(TrainingProgress{.epochs_planned = 1000}).dump());
+  for (FakeWorkers::Worker& worker : workers.processes) worker.status.set_send_rate(1e6);
+  EXPECT_TRUE(IsWaiting(PlanStep()));
+  now += 1s;
+  SetHealth({2}, NodeHealth::kGone);
+  CommitPlacements();
+  for (const auto& segment : state.placement().segments()) EXPECT_EQ(segment.members_size(), 3);
 }
 
 TEST_F(AttemptControllerTest, ALostSlotGoesToASpare) {
