@@ -1,7 +1,9 @@
 #include "io/content_evidence.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
+#include <numeric>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -12,6 +14,7 @@ namespace {
 
 using proto::input::IdEvidence;
 using proto::input::TimeEvidence;
+using proto::input::UnusedColumn;
 
 constexpr uint64_t kMinUniqueUserRowCount = 100;
 
@@ -47,24 +50,39 @@ void AddTimeEvidence(const TimeEvidence& times, ContentEvidence& evidence) {
 }
 
 void AddIdSpellings(const IdColumn& ids, const std::string& location, IdEvidence& evidence) {
-  // Every second hash is in the upper half of its range.
-  constexpr size_t kPrefixSize = 256;
+  constexpr size_t kTextSampleSize = 16;
   constexpr int64_t kMaxSignedHash = -(int64_t{1} << 32);
-  for (size_t index = 0; index < std::min(ids.size(), kPrefixSize); ++index) {
+  if (ids.HasOnlyUnsignedIds()) {
+    const std::span numbers = ids.GetUnsignedIds();
+    if (std::reduce(numbers.begin(), numbers.end(), uint64_t{0}, std::bit_or()) >> 63)
+      evidence.set_unsigned_hash_location(location);
+    return;
+  }
+  bool has_signed_hash = false;
+  bool has_unsigned_hash = false;
+  const size_t count = ids.GetTextBytes() > 0 ? std::min(ids.size(), kTextSampleSize) : ids.size();
+  for (size_t index = 0; index < count; ++index) {
     const IdView id = ids[index];
     const auto number = static_cast<int64_t>(id.bits);
     if (id.text.find_first_not_of("0123456789abcdef") != std::string_view::npos)
       evidence.set_non_hexadecimal_location(location);
-    if (id.kind == IdKind::kNegative && number < kMaxSignedHash)
-      evidence.set_signed_hash_location(location);
-    if (id.kind == IdKind::kUnsigned && number < 0) evidence.set_unsigned_hash_location(location);
+    has_signed_hash |= id.kind == IdKind::kNegative && number < kMaxSignedHash;
+    has_unsigned_hash |= id.kind == IdKind::kUnsigned && number < 0;
   }
+  if (has_signed_hash) evidence.set_signed_hash_location(location);
+  if (has_unsigned_hash) evidence.set_unsigned_hash_location(location);
 }
 
 void MergeContentEvidence(const ContentEvidence& evidence, ContentEvidence& sum) {
   for (const auto& [key, times] : evidence.times_by_input()) {
     const auto [entry, is_new] = sum.mutable_times_by_input()->try_emplace(key, times);
     if (!is_new) MergeTimeEvidence(times, entry->second);
+  }
+  for (const auto& [key, column] : evidence.unused_columns()) {
+    UnusedColumn& total = (*sum.mutable_unused_columns())[key];
+    total.set_number_count(total.number_count() + column.number_count());
+    total.set_text_count(total.text_count() + column.text_count());
+    KeepSmallestText(column.description(), *total.mutable_description());
   }
   MergeIdEvidence(evidence.users(), *sum.mutable_users());
   MergeIdEvidence(evidence.items(), *sum.mutable_items());
@@ -114,6 +132,19 @@ void CheckIdSpellings(const ContentEvidence& sum) {
                   role, ids->signed_hash_location(), ids->unsigned_hash_location());
     }
   }
+}
+
+void CheckUnusedColumns(const ContentEvidence& sum) {
+  std::string description;
+  for (const auto& [key, column] : sum.unused_columns()) {
+    if (column.number_count() >= column.text_count())
+      KeepSmallestText(column.description(), description);
+  }
+  if (description.empty()) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "{} has numbers, so the value column is ambiguous. Set --value-column to a name or a "
+              "0-based index, or with --objective plays to \"none\" to count each row as 1",
+              description);
 }
 
 void CheckUniqueUsers(const ContentEvidence& sum, uint64_t row_count) {

@@ -16,7 +16,7 @@ using proto::input::ContentEvidence;
 // `evidence` has no times of the same input yet.
 void AddTimeEvidence(const proto::input::TimeEvidence& times, ContentEvidence& evidence);
 
-// Records how the file at `location` spells `ids`, of which a prefix is enough.
+// Records how the file at `location` spells `ids`.
 void AddIdSpellings(const IdColumn& ids, const std::string& location,
                     proto::input::IdEvidence& evidence);
 
@@ -31,6 +31,9 @@ void CheckTrailers(const ContentEvidence& sum);
 
 // Requires that no two files spell the ids of a column in ways that would split each id in two.
 void CheckIdSpellings(const ContentEvidence& sum);
+
+// Requires that no column that starts empty turns out to compete with the values.
+void CheckUnusedColumns(const ContentEvidence& sum);
 
 // For a training input in whose `row_count` rows no user repeats. Requires that they are few, or
 // that a name or an option has selected the user column.

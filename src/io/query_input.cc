@@ -27,6 +27,7 @@ SplitSummary QueryInput::ReadSplit(const InputSplit& split,
   if (counted_descriptors_.size() == listed_descriptors_.size()) {
     CheckTimeFormats(evidence_);
     CheckIdSpellings(evidence_);
+    CheckUnusedColumns(evidence_);
   }
   skipped_row_count_ += summary.skipped_row_count;
   if (summary.skipped_row_count == 0 || skipped_row_count_ <= max_skipped_rows_) return summary;

@@ -606,8 +606,8 @@ def compute_hash(number):
 def create_hash_table(id_type):
     is_signed = id_type == pa.int64()
     return create_id_table(
-        lambda user: int.from_bytes(compute_hash(user)[:8], signed=is_signed), id_type
-    )
+        lambda user: int.from_bytes(compute_hash(user)[:8], signed=is_signed), id_type, ROWS * 5
+    ).sort_by("user")
 
 
 BINARY_IDS = create_id_table(compute_hash, pa.binary(16))
@@ -639,6 +639,23 @@ SAMPLE_CASES = {
         PAIRS,
         cause="listens",
         remedy=NO_VALUE,
+    ),
+    "counts in a later part without a header": Case(
+        {"a": EMPTY_COLUMN, "b": format_csv(TRIPLE, rows=SECOND)},
+        PAIRS,
+        cause="listens",
+        remedy=NO_VALUE,
+    ),
+    "one number among text that starts late": Case(
+        {
+            "a": EMPTY_COLUMN + format_csv(PAIR + ",100", rows=SECOND[:1]),
+            "b": format_csv(PAIR + ",web", "user_id,item_id,listens", SECOND[1:]),
+        },
+        PAIRS,
+    ),
+    "binary ids after a printable one": Case(
+        pa.table({"user": [b"ab"] * 300 + [b"\0\1", b"\0\2"], "item": range(302)}),
+        pa.table({"user": ["6162"] * 300 + ["0001", "0002"], "item": range(302)}),
     ),
     "text that starts late": Case(EMPTY_COLUMN + format_csv(PAIR + ",web", rows=SECOND), PAIRS),
     "text ids above a header": Case(

@@ -338,11 +338,11 @@ def test_a_file_list_settles_which_files_are_live(tmp_path, name):
 
 def test_a_link_that_names_another_day_is_refused(tmp_path):
     write_files(tmp_path, {"day=2026-12-01/a.csv": CSV})
-    for name in ("day=2026-12-02", "latest"):
+    for name in ("day=2026-12-02", "day=latest"):
         (tmp_path / name).symlink_to("day=2026-12-01")
     error = get_error(tmp_path / "day=2026-12-02", tmp_path, "--time-column=day")
     assert "its time is ambiguous" in error
-    status = train_model(tmp_path / "latest", tmp_path, "--time-column=day")
+    status = train_model(tmp_path / "day=latest", tmp_path, "--time-column=day")
     assert list(status["dataset"]["rows_per_day"]) == ["2026-12-01"]
 
 

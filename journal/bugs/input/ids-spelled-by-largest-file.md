@@ -9,7 +9,9 @@ One hash as int64 in one part and as uint64 in another doubled the users. In eac
 
 **Fix.** Each file has its own spelling, so its ids never depend on the window. Each split reports what its ids look like, and the sum over all inputs must have one spelling.
 Strings of hexadecimal digits beside binary ids stay valid. The layout's two flags are gone.
+A second tester broke two samples of the first fix: a part sorted by user has no large hash in its first rows, and one printable binary id can fill them.
+So every integer id is examined, and bytes are judged by distinct values.
 
-**Cost.** A split of untyped bytes reads its file's first 256 values. Cached partitions of 0.6.0 lack the evidence, and are read once more.
+**Cost.** A split of untyped bytes reads its file's first values. Cached partitions of 0.6.0 lack the evidence, and are read once more.
 
 **Tests.** `SAMPLE_CASES` in `test_input_content.py`.

@@ -6,7 +6,8 @@
 
 **Cause.** A sample without a value counted as evidence that the column has no numbers.
 
-**Fix.** A column's sample is its first 40 fields that are not missing. The CSV reader collects them as it goes, and repeats the choice of columns at the end of the split.
+**Fix.** A column's sample is its first 40 fields that are not missing. Each split of CSV counts the numbers among them, and the sum over the input decides.
+A first fix let each split decide. A second tester showed that it missed parts without a header, and refused a column of comments for one `100`.
 Refusing every column that starts empty would also refuse the many files with an empty `comment`.
 
 **Tests.** "counts that start late", in CSV and Parquet, and "text that starts late" in `test_input_content.py`.

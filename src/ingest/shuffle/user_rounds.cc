@@ -127,6 +127,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   CheckTimeFormats(input.totals.content_evidence());
   CheckTrailers(input.totals.content_evidence());
   CheckIdSpellings(input.totals.content_evidence());
+  CheckUnusedColumns(input.totals.content_evidence());
   CheckRowCounts(input.totals, facts.summary.columns, facts.summary.has_validation_time);
   facts.content_digest = input.totals.content_digest();
   facts.summary.rows_per_day = SummarizeDays(input.totals.day_bins(), facts.pair_rules.has_until);

@@ -11,13 +11,17 @@ namespace dsgd {
 
 bool IsMissingValue(std::string_view field) { return field.empty() || IsNullMarker(field); }
 
-bool AreNumbers(std::span<const std::string> fields) {
+size_t CountNumbers(std::span<const std::string> fields) {
   static const std::regex grouped_digits("[1-9][0-9]{0,2}(([,' ]|\u00A0|\u202F)[0-9]{3}){1,3}");
-  const auto number_count = std::ranges::count_if(fields, [](const std::string& field) {
+  return std::ranges::count_if(fields, [](const std::string& field) {
     return ParseValue(field) || std::regex_match(field, grouped_digits);
   });
-  const auto missing_count = std::ranges::count_if(fields, IsMissingValue);
-  return number_count > 0 && 2 * number_count >= std::ssize(fields) - missing_count;
+}
+
+bool AreNumbers(std::span<const std::string> fields) {
+  const size_t number_count = CountNumbers(fields);
+  const size_t missing_count = std::ranges::count_if(fields, IsMissingValue);
+  return number_count > 0 && 2 * number_count >= fields.size() - missing_count;
 }
 
 bool AreNumericTimes(std::span<const std::string> fields, bool includes_day_counts) {

@@ -14,8 +14,10 @@ inline constexpr size_t kSampleRowCount = 40;
 
 bool IsMissingValue(std::string_view field);
 
-// Returns whether at least half of the fields that are not missing are numbers, with or without
-// thousands separators.
+// Counts those with or without thousands separators.
+size_t CountNumbers(std::span<const std::string> fields);
+
+// Returns whether at least half of the fields that are not missing are numbers.
 bool AreNumbers(std::span<const std::string> fields);
 
 // Returns whether most fields are numbers that fit a time format. Those below 8 digits count only

@@ -128,7 +128,7 @@ class ColumnSelector {
     } else if (!missing_roles.empty()) {
       SelectByPosition(missing_roles);
     }
-    if (needs_value) CheckOtherNumbers();
+    if (needs_value) CheckOtherNumbers(layout);
     if (options.is_value_optional) selected_[kValueRole] = kNoColumn;
     for (const int index : selected_) {
       layout.add_column_indexes(index);
@@ -303,9 +303,15 @@ class ColumnSelector {
   }
 
   // An unused number competes with a value column of a generic name, and with counting rows as 1.
-  void CheckOtherNumbers() const {
+  void CheckOtherNumbers(InputLayout& layout) const {
     const int selected = selected_[kValueRole];
     if (selected != kNoColumn && !HasName(selected, kGenericValueNames)) return;
+    for (const int index : FindCandidates([&](int index) { return !IsPartitionKey(index); })) {
+      if (IsRowIndex(index) || HasName(index, kCalendarFieldNames) || HasName(index, kTimeNames))
+        continue;
+      layout.add_unused_column_indexes(index);
+      layout.add_unused_column_names(columns_[index].name.substr(0, 64));
+    }
     const int other =
         GetFirstIndex(FindCandidates([&](int index) { return MayHoldValues(index); }));
     if (other == kNoColumn) {

@@ -380,12 +380,6 @@ CsvLayout CsvLayoutDetector::ApplyLayout(const InputLayout& input_layout) const 
   CsvLayout layout{SelectCsvColumns(), header.end_offset, header.number};
   CheckSameColumns(input_layout, layout.input);
   std::ranges::transform(header.fields, std::back_inserter(layout.header_names), NormalizeName);
-  for (size_t column = 0; column < header.fields.size(); ++column) {
-    if (std::ranges::count(layout.input.column_indexes(), static_cast<int>(column)) == 0 &&
-        std::ranges::all_of(sample_.ListFields(column, first_data_row_), IsMissingValue)) {
-      layout.unsampled_columns.push_back(column);
-    }
-  }
   // With a value or a time, a row of names is malformed as data.
   if (layout.input.column_indexes(kValueRole) == kNoColumn &&
       layout.input.column_indexes(kTimeRole) == kNoColumn) {
@@ -396,13 +390,6 @@ CsvLayout CsvLayoutDetector::ApplyLayout(const InputLayout& input_layout) const 
   layout.input.set_has_numeric_users(input_layout.has_numeric_users());
   layout.input.set_has_numeric_items(input_layout.has_numeric_items());
   return layout;
-}
-
-void CsvLayoutDetector::CheckLaterSamples(const ColumnSamples& samples) const {
-  std::vector<ColumnDescription> columns = DescribeColumns();
-  for (const auto& [column, fields] : samples)
-    columns[column].read_sample = [&fields] { return fields; };
-  SelectColumns(columns, request_);
 }
 
 bool IsBlankText(std::string_view head) {

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,11 +21,7 @@ struct CsvLayout {
   uint64_t data_offset = 0;
   uint64_t header_row_count = 0;          // The rows before data_offset.
   std::vector<std::string> header_names;  // Of all columns, normalized.
-  // The unused columns that are empty in the sample, and may still turn out to hold the values.
-  std::vector<size_t> unsampled_columns;
 };
-
-using ColumnSamples = std::map<size_t, std::vector<std::string>>;  // By column.
 
 // The first rows that are not blank, as one separator divides them.
 struct CsvSample {
@@ -60,8 +55,6 @@ class CsvLayoutDetector {
 
   // A file without a header takes `input_layout`. Throws if a header disagrees with it.
   CsvLayout ApplyLayout(const InputLayout& input_layout) const;
-  // Throws if the first fields of CsvLayout::unsampled_columns make that layout ambiguous.
-  void CheckLaterSamples(const ColumnSamples& samples) const;
 
  private:
   std::vector<ColumnDescription> DescribeColumns() const;

@@ -1,6 +1,8 @@
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
+#include "base/hash.h"
 #include "io/csv_id.h"
 #include "io/csv_tokenizer.h"
 #include "io/sources/column_sample.h"
@@ -50,6 +52,9 @@ class CsvRangeReader {
         users_(layout_.input.has_numeric_users()),
         items_(layout_.input.has_numeric_items()) {
     std::ranges::copy(layout_.input.column_indexes(), columns_.begin());
+    unused_fields_.resize(layout_.input.unused_column_indexes_size());
+    unfinished_samples_.resize(unused_fields_.size());
+    std::iota(unfinished_samples_.begin(), unfinished_samples_.end(), 0);
     if (layout_.input.has_names()) {
       std::ranges::transform(layout_.input.column_names(), normalized_names_.begin(),
                              NormalizeName);
@@ -81,8 +86,6 @@ class CsvRangeReader {
     summary.has_float_items = items_.HasRemovedFraction();
     return summary;
   }
-
-  const ColumnSamples& GetLaterSamples() const { return later_samples_; }
 
  private:
   // Calls visit(const CsvRow&) for each row from `begin` to `end`. Returns false if it stopped at a
@@ -287,6 +290,7 @@ class CsvRangeReader {
 
   ContentEvidence CollectEvidence(bool is_last) const {
     ContentEvidence evidence;
+    AddUnusedColumns(evidence);
     if (!layout_.input.has_names() && !request_.options.user_column) {
       evidence.set_unnamed_user_location(request_.location);
     }
@@ -303,12 +307,24 @@ class CsvRangeReader {
   }
 
   void SampleUnusedColumns(const CsvRow& row) {
-    std::erase_if(layout_.unsampled_columns, [&](size_t column) {
-      if (IsMissingValue(row.fields[column].text)) return false;
-      std::vector<std::string>& fields = later_samples_[column];
-      fields.emplace_back(row.fields[column].text);
-      return fields.size() == kSampleRowCount;
+    std::erase_if(unfinished_samples_, [&](int index) {
+      const std::string_view text = row.fields[layout_.input.unused_column_indexes(index)].text;
+      if (!IsMissingValue(text)) unused_fields_[index].emplace_back(text);
+      return unused_fields_[index].size() == kSampleRowCount;
     });
+  }
+
+  void AddUnusedColumns(ContentEvidence& evidence) const {
+    for (int index = 0; const std::vector<std::string>& fields : unused_fields_) {
+      const std::string& name = layout_.input.unused_column_names(index++);
+      const size_t number_count =
+          AreNumericTimes(fields, /*includes_day_counts=*/false) ? 0 : CountNumbers(fields);
+      auto& column = (*evidence.mutable_unused_columns())[HashBytes(name.data(), name.size(), 0)];
+      column.set_number_count(number_count);
+      column.set_text_count(fields.size() - number_count);
+      if (number_count > 0)
+        column.set_description(fmt::format("{}: {}", request_.location, QuoteText(name)));
+    }
   }
 
   void ReadRow(const CsvRow& row) {
@@ -335,7 +351,7 @@ class CsvRangeReader {
     last_row_ = row_index_;
     if (!is_selected) return;
     ++selected_row_count_;
-    if (!layout_.unsampled_columns.empty()) SampleUnusedColumns(row);
+    if (!unfinished_samples_.empty()) SampleUnusedColumns(row);
     if ((user.kind == IdKind::kText && !AcceptTextId(row, kUserRole)) ||
         (item.kind == IdKind::kText && !AcceptTextId(row, kItemRole))) {
       return;
@@ -363,7 +379,9 @@ class CsvRangeReader {
   CsvIdParser users_;
   CsvIdParser items_;
   std::array<TextIds, 2> text_ids_;  // By role.
-  ColumnSamples later_samples_;
+  // Like InputLayout::unused_column_indexes: the first fields that are not missing.
+  std::vector<std::vector<std::string>> unused_fields_;
+  std::vector<int> unfinished_samples_;  // Indexes of unused_fields_.
   uint64_t selected_row_count_ = 0;
   uint64_t last_row_ = 0;  // The last one with ids.
   // Spreadsheets separate by semicolons in the locales that write 1200 as 1.200.
@@ -430,9 +448,8 @@ SplitSummary ReadCsvRange(const InputFile& file, const ReadRequest& request,
   }
   const CsvLayoutDetector detector(head, request);
   if (!detector.HasHeader()) CheckPreviousHeader(request, roots);
-  CsvRangeReader reader(file, detector.ApplyLayout(request.split.layout()), request);
-  SplitSummary summary = reader.Read();
-  if (!reader.GetLaterSamples().empty()) detector.CheckLaterSamples(reader.GetLaterSamples());
+  SplitSummary summary =
+      CsvRangeReader(file, detector.ApplyLayout(request.split.layout()), request).Read();
   summary.depends_on_other_files = !detector.HasHeader() && request.split.layout().has_names();
   return summary;
 }

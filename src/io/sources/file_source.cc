@@ -107,7 +107,9 @@ void CheckLinkedTimeKey(const std::string& location, const InputLayout& layout,
   const std::optional<std::string>& key = spec.options.time_column;
   if (!key || layout.location().empty() || layout.column_indexes(kTimeRole) != kNoColumn) return;
   const auto find_time = [&](const std::string& path) {
-    return FindPartitionValue({path + "/", spec.options, spec.objective}, *key);
+    return TimeParser(spec.options.time_format)
+        .ParseText(
+            FindPartitionValue({path + "/", spec.options, spec.objective}, *key).value_or(""));
   };
   const std::string target = ResolveLocation(location, spec.roots);
   if (const auto time = find_time(location); time && time != find_time(target)) {

@@ -16,6 +16,7 @@
 #include <bit>
 #include <cmath>
 #include <numeric>
+#include <set>
 #include <span>
 
 #include "base/short_text.h"
@@ -30,6 +31,8 @@ constexpr int64_t kRowsPerRead = 1024;
 // The decoder of DELTA_BYTE_ARRAY copies a shared prefix into every value of one read.
 constexpr int64_t kRowsPerDeltaRead = 16;
 constexpr int64_t kBinarySampleRows = 256;
+constexpr size_t kBinarySampleValueCount = 8;
+constexpr int kMaxBinarySampleBatches = 1024;
 constexpr uint32_t kNullSize = UINT32_MAX;
 
 arrow::Type::type GetValueTypeId(const parquet::arrow::SchemaField& field) {
@@ -97,16 +100,21 @@ bool ParquetColumn::ContradictsText(std::string_view bytes) const {
 void ParquetColumn::DetectBinaryValues() {
   if (!HasUntypedBytes()) return;
   arrow::util::InitializeUTF8();
-  int64_t binary_count = 0;
-  int64_t text_count = 0;
-  for (int group = 0; group < reader_.num_row_groups() && binary_count + text_count == 0; ++group) {
-    OpenRowGroup(group, kBinarySampleRows);
-    ReadBatch();
-    for (int64_t index = 0; index < row_count_; ++index) {
-      if (!IsNull(index)) ++(IsPrintableText(GetText(index)) ? text_count : binary_count);
+  // One id may have the first rows, and may be printable by chance.
+  std::set<std::string, std::less<>> values;
+  int batch_count = 0;
+  const auto is_complete = [&] {
+    return values.size() >= kBinarySampleValueCount ||
+           (!values.empty() && batch_count >= kMaxBinarySampleBatches);
+  };
+  for (int group = 0; group < reader_.num_row_groups() && !is_complete(); ++group) {
+    for (OpenRowGroup(group, kBinarySampleRows); !is_complete() && ReadBatch() > 0; ++batch_count) {
+      for (int64_t index = 0; index < row_count_; ++index) {
+        if (!IsNull(index)) values.emplace(GetText(index));
+      }
     }
   }
-  is_hexadecimal_ = binary_count > text_count;
+  is_hexadecimal_ = 2 * std::ranges::count_if(values, IsPrintableText) < std::ssize(values);
 }
 
 void ParquetColumn::OpenRowGroup(int group_index, int64_t batch_size) {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "base/error.h"
 #include "base/number_parser.h"
@@ -193,10 +192,9 @@ bool RowCollector::CheckTextId(uint64_t row, std::string_view role, std::string_
 }
 
 void RowCollector::PassOnBatch(const RatingBatch& batch) {
-  if (!std::exchange(has_flushed_, true)) {
-    AddIdSpellings(batch.users, request_.location, *spellings_.mutable_users());
-    AddIdSpellings(batch.items, request_.location, *spellings_.mutable_items());
-  }
+  has_flushed_ = true;
+  AddIdSpellings(batch.users, request_.location, *spellings_.mutable_users());
+  AddIdSpellings(batch.items, request_.location, *spellings_.mutable_items());
   request_.consume(batch);
 }
 
