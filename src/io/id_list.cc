@@ -136,7 +136,9 @@ class EntryParser {
                         "is a float that may have lost digits; write ids as integers, or in quotes "
                         "if they are text");
     }
-    entry.id = parser.ParseId(field);
+    // A comma may start a second column.
+    entry.id = field.text.find(',') == field.text.npos ? parser.ParseId(field)
+                                                       : IdView::FromText(field.text);
     id_text_ = entry.id.ToText();
     AddReading(entry.text, entry);
     if (const CsvRow other = backslash_tokenizer_.ParseRow(line_); IsOneField(other))

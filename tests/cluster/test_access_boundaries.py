@@ -51,6 +51,17 @@ def test_a_link_that_appears_after_the_check_does_not_redirect_a_listing(
     assert "secret" not in str(status["warnings"])
 
 
+def test_a_link_that_appears_after_the_check_does_not_redirect_a_list(
+    start_swapping_cluster, tmp_path
+):
+    (tmp_path / "root/data/deleted").write_text("in1\n")
+    (tmp_path / "outside/deleted").write_text("in2\nin3\n")
+    path = shutil.copy(tmp_path / "root/data/ratings.csv", tmp_path / "root")
+    cluster = start_swapping_cluster("deleted")
+    options = ["--exclude-user-file", tmp_path / "root/data/deleted", "--model=m", "--wait"]
+    assert cluster.run_json("submit", path, *options)["dataset"]["excluded_user_count"] == 1
+
+
 def test_a_link_that_appears_after_the_check_does_not_redirect_an_import(
     start_swapping_cluster, tmp_path
 ):

@@ -41,6 +41,22 @@ def test_one_worker_gets_eio(start_cluster, tmp_path, name):
     check_job_without(cluster, name, write_input(tmp_path / "input", "eio"))
 
 
+def test_one_worker_lacks_the_mount_of_the_lists(start_cluster, tmp_path):
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    break_reads(cluster, "worker-0")
+    path = tmp_path / "unmounted"
+    path.write_text("1\n")
+    job = ["submit", write_input(tmp_path / "input", "part"), "--model=m", "--epochs=1", "--wait"]
+    job += ["--publish", tmp_path / "model", "--publish-top-k=1"]
+    cluster.run(*job, "--exclude-file", path)
+    # The workers take turns in checking a request.
+    for index in range(3):
+        output = tmp_path / f"model-{index}"
+        cluster.run("model", "publish", "m", output, "--top-k=1", "--exclude-file", path)
+    status = cluster.run_json(*job[:5], "--exclude-user-file", path)
+    assert status["dataset"]["excluded_user_count"] == 1
+
+
 def test_eio_on_every_worker_fails_the_job_with_the_cause(start_cluster, tmp_path):
     cluster = start_cluster(4, "--meta-nodes", 1)
     break_reads(cluster, *cluster.list_workers())

@@ -1,5 +1,7 @@
 """No fault of --user-groups or --group-items widens what a user is recommended."""
 
+import json
+
 import pandas as pd
 import pytest
 from support.local_cluster import run_dsgd, run_dsgd_json
@@ -91,3 +93,15 @@ def test_snapshots_of_licences_are_not_merged(directory, tmp_path, dates):
     result = run_dsgd(*query, tmp_path / "licensed", expected_exit_code=1)
     assert "no time window applies" in result.stderr
     assert len(run_dsgd_json(*query, tmp_path / paths[1])["items"]) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="text ids of the table are compared as bytes")
+def test_some_text_ids_in_another_spelling_lift_no_restriction(tmp_path):
+    users = [f"{user:032x}" for user in (0xABC, 0xDEF)]
+    rows = "".join(f"{user},{item}\n" for user in users for item in (1, 2))
+    files = {"log.csv": f"user_id,item_id\n{rows}"}
+    files["users/0.csv"] = format_groups([users[0], users[1].upper()])
+    options = write_tables(tmp_path, files)
+    run_dsgd("train", tmp_path / "log.csv", *JOB, "--output", tmp_path / "model")
+    query = ["recommend", tmp_path / "model", "--user", users[1], "--json", *options]
+    assert len(json.loads(run_dsgd(*query, expected_exit_code=None).stdout).get("items", [])) < 2

@@ -1,14 +1,17 @@
 """An entry of a list of ids has one reading, or is refused with its file and line."""
 
+import contextlib
 import gzip
 import json
 import os
 import subprocess
+import threading
 import uuid
 
 import pandas as pd
 import pytest
 from support.local_cluster import DSGD_BINARY, run_dsgd, run_dsgd_json
+from support.s3_server import make_error_reply, run_proxy, s3_server  # noqa: F401
 
 UUID = str(uuid.UUID(int=0xABCDEF << 90))
 UPPER_CASE_UUID = str(uuid.UUID(int=0xFEDCBA << 90)).upper()
@@ -70,6 +73,7 @@ def test_an_entry_excludes_one_id(directory, cluster, tmp_path, name, content, e
 MISREAD_LINES = {
     "comma": (b"id-1,takedown", 'may mean the id "id-1"'),
     "index": (b"0;id-1", 'may mean the id "id-1"'),
+    "zero-column": (b"3,0", 'may mean the id "3"'),
     "bar": (b"id-1|2027-01-30", 'may mean the id "id-1"'),
     "space": (b"id-1 2027-01-30", 'may mean the id "id-1"'),
     "no-break-space": ("id-1\u00a0".encode(), 'may mean the id "id-1"'),
@@ -152,3 +156,71 @@ def test_an_emptied_list_brings_no_user_back(directory, cluster, tmp_path):
             assert "lists no user, but the previous version excluded 1" in result.stderr
     path.write_text("alice\n")
     cluster.run(*submit, *options[:2])
+
+
+@pytest.fixture
+def start_s3_cluster(s3_server, start_cluster, monkeypatch):  # noqa: F811
+    """Start a cluster whose S3 requests first go to `intercept_request`, as in run_proxy."""
+    with contextlib.ExitStack() as stack:
+
+        def start(intercept_request):
+            for name, value in stack.enter_context(run_proxy(s3_server, intercept_request)).items():
+                monkeypatch.setenv(name, value)
+            return start_cluster(3, "--meta-nodes", 1, "--threads", 1)
+
+        yield start
+
+
+def list_s3_job(directory, path, location):
+    job = ["submit", directory / "log.parquet", *JOB, "--model=m", "--wait", "--grid-size=1"]
+    return [*job, "--publish", location, "--publish-top-k=99", "--exclude-file", path]
+
+
+def test_an_automatic_retry_keeps_the_entries(directory, start_s3_cluster, s3_server, tmp_path):  # noqa: F811
+    path, has_failed = tmp_path / "ids", threading.Event()
+    path.write_text("id-1\n")
+
+    def fail_first_ranking(method, request_path):
+        if "/ranking-" not in request_path or has_failed.is_set():
+            return None
+        has_failed.set()
+        path.write_text("id-1\nid-2\n")
+        return make_error_reply(400, "InvalidRequest")
+
+    prefix = f"{s3_server.bucket}/retried"
+    start_s3_cluster(fail_first_ranking).run(*list_s3_job(directory, path, f"s3://{prefix}"))
+    table = pd.read_parquet(f"{prefix}/recommendations.parquet", filesystem=s3_server.file_system)
+    assert has_failed.is_set()
+    assert set(IDS) - set(table.set_index("id")["items"]["other"]) == {"id-1"}
+
+
+class RefusedRetryError(Exception):
+    """The repetition of a publication has failed."""
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedRetryError, reason="a part's write is not fenced")
+def test_a_failed_publication_to_s3_is_repeated_with_a_new_list(
+    directory,
+    start_s3_cluster,
+    s3_server,  # noqa: F811
+    tmp_path,
+):
+    path, is_allowed = tmp_path / "ids", threading.Event()
+    path.write_text("id-1\n")
+
+    def deny_rankings(method, request_path):
+        is_denied = "/ranking-" in request_path and not is_allowed.is_set()
+        return make_error_reply(403, "AccessDenied") if is_denied else None
+
+    cluster, root = start_s3_cluster(deny_rankings), f"s3://{s3_server.bucket}/repeated/{{version}}"
+    cluster.run(*list_s3_job(directory, path, root), expected_exit_code=1)
+    is_allowed.set()
+    path.write_text("id-1\nid-2\n")
+    publication = ["model", "publish", "m", root, "--top-k=99", "--exclude-file", path]
+    result = cluster.run(*publication, expected_exit_code=None)
+    if result.returncode == 0:
+        return
+    assert "--exclude-file" in result.stderr and "dsgd model rollback" in result.stderr
+    cluster.run("model", "rollback", "m", "--version=1")
+    cluster.run(*publication)
+    raise RefusedRetryError(result.stderr)

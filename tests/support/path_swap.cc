@@ -23,18 +23,18 @@ bool IsSwappedOpen(const char* path, int flags, const char* directory) {
          std::filesystem::equivalent(path, directory, error);
 }
 
-int OpenWithSwap(const char* path, int flags, const auto& open_file) {
+auto OpenWithSwap(const char* path, int flags, const auto& open_file) {
   const char* directory = std::getenv("SWAP_DIRECTORY");
   if (!IsSwappedOpen(path, flags, directory)) return open_file();
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
   const std::string link = std::string(directory) + ".link";
   renameat2(AT_FDCWD, directory, AT_FDCWD, link.c_str(), RENAME_EXCHANGE);
-  const int descriptor = open_file();
+  const auto result = open_file();
   const int error_number = errno;
   renameat2(AT_FDCWD, directory, AT_FDCWD, link.c_str(), RENAME_EXCHANGE);
   errno = error_number;
-  return descriptor;
+  return result;
 }
 
 }  // namespace
@@ -49,4 +49,10 @@ extern "C" int open64(const char* path, int flags, mode_t mode) { return open(pa
 extern "C" int openat(int parent, const char* path, int flags, mode_t mode) {
   const auto open_file = reinterpret_cast<decltype(&openat)>(dlsym(RTLD_NEXT, "openat"));
   return OpenWithSwap(path, flags, [&] { return open_file(parent, path, flags, mode); });
+}
+
+// std::ifstream calls it.
+extern "C" FILE* fopen(const char* path, const char* mode) {
+  const auto open_file = reinterpret_cast<decltype(&fopen)>(dlsym(RTLD_NEXT, "fopen"));
+  return OpenWithSwap(path, O_RDONLY, [&] { return open_file(path, mode); });
 }

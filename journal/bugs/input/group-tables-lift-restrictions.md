@@ -13,5 +13,7 @@ Applying the window to the snapshots was rejected: 28 days of licences are still
 
 **Cost.** A table whose id column has another known name needs `--user-column` or a new name. A query for users without a group scans the model's users again.
 A group with an unrelated name, as `GER` for `DE`, still cannot be told from one that has no restriction.
+Still open, with an expected failure: if only some text ids of the table have another spelling, such as upper case, those users have no group. In a job, the two spellings belong to different workers.
+Giving the group to both spellings would be two readings of one row.
 
 **Test.** tests/cluster/test_group_tables.py, `test_a_table_that_restricts_nobody_is_reported`.

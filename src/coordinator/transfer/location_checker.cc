@@ -12,11 +12,15 @@ void LocationChecker::CheckLocation(const std::string& location, const TransferM
   const std::vector<const NodeRecord*> workers = ListEligibleWorkers(membership_);
   if (workers.empty()) return on_checked(std::nullopt);
   const std::string check_id = std::to_string(++check_count_);
-  callbacks_[check_id] = std::move(on_checked);
   const proto::transfer::Task task =
       model.CreateTask(proto::transfer::Task::CHECK, check_id, location);
+  Check& check = checks_[check_id] = {
+      .on_checked = std::move(on_checked),
+      .packet = {task.SerializeAsString(), {Buffer::CopyFrom(model.metadata_text)}}};
+  if (!model.restrictions.empty() && workers.size() > 1)
+    check.second_worker = workers[(check_count_ + 1) % workers.size()]->identity.name;
   membership_.Send(workers[check_count_ % workers.size()]->identity.name, Topic::kTransfers,
-                   {task.SerializeAsString(), {Buffer::CopyFrom(model.metadata_text)}});
+                   check.packet);
   loop_.PostAfter(kCheckTimeout,
                   scope_.Bind([this, check_id] { FinishCheck(check_id, std::nullopt); }));
 }
@@ -24,6 +28,12 @@ void LocationChecker::CheckLocation(const std::string& location, const TransferM
 void LocationChecker::HandleResult(const proto::transfer::Result& result) {
   std::optional<Error> refusal;
   if (!result.error().empty() && !result.is_retryable()) {
+    const auto check = checks_.find(result.task().attempt_id());
+    if (check != checks_.end() && !check->second.second_worker.empty()) {
+      membership_.Send(std::exchange(check->second.second_worker, {}), Topic::kTransfers,
+                       check->second.packet);
+      return;
+    }
     refusal = Error(ErrorCode::kConflict, "cannot publish: {}", GetTaskError(result));
   }
   FinishCheck(result.task().attempt_id(), refusal);
@@ -31,7 +41,7 @@ void LocationChecker::HandleResult(const proto::transfer::Result& result) {
 
 void LocationChecker::FinishCheck(const std::string& check_id,
                                   const std::optional<Error>& refusal) {
-  if (const auto check = callbacks_.extract(check_id)) check.mapped()(refusal);
+  if (const auto check = checks_.extract(check_id)) check.mapped().on_checked(refusal);
 }
 
 }  // namespace dsgd

@@ -21,17 +21,24 @@ class LocationChecker {
 
   // Only a worker's definite answer refuses. After an error that a retry might not have, or without
   // a timely answer, the publication itself decides. `on_checked` may run before this call returns.
+  // With restrictions, a second worker confirms a refusal, since the first may lack their mount.
   void CheckLocation(const std::string& location, const TransferModel& model,
                      RefusalCallback on_checked);
   void HandleResult(const proto::transfer::Result& result);
 
  private:
+  struct Check {
+    RefusalCallback on_checked;
+    std::string second_worker;  // If not empty, it gets `packet` after a refusal.
+    Packet packet;
+  };
+
   void FinishCheck(const std::string& check_id, const std::optional<Error>& refusal);
 
   EventLoop& loop_;
   MembershipView& membership_;
   uint64_t check_count_ = 0;
-  std::map<std::string, RefusalCallback> callbacks_;  // By check id.
+  std::map<std::string, Check> checks_;  // By check id.
   CallbackScope scope_;
 };
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/digest_list.h"
 #include "base/json.h"
 #include "blob/blob_store.h"
 #include "coordinator/run/placement_policy.h"
@@ -102,6 +103,18 @@ TransferAttempt::TransferAttempt(EventLoop& loop, MembershipView& membership, Bl
   if (model_.top_k > 0 && ranking_.GetSegmentCount() == 0) outcome_ = {kNoKnownItemsError};
 }
 
+void TransferAttempt::ReuseEligibility(const StoredEligibility& eligibility) {
+  const auto is_excluded = [this](const NodeRecord* node) {
+    return excluded_workers_.contains(node->identity.name);
+  };
+  for (const Digest& blob : ParseDigests(eligibility.result.chunk_digests())) {
+    if (std::ranges::all_of(blobs_.ListHolders(blob), is_excluded)) return;
+  }
+  RecordWarnings(eligibility.result);
+  RecordEligibility(eligibility.result);
+  pending_stripes_.clear();
+}
+
 void TransferAttempt::RestoreVersion(std::string digest, std::vector<Digest> shards,
                                      KnownItems known_items) {
   model_.known_items = std::move(known_items);
@@ -183,11 +196,7 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
     return;
   }
   if (step_ == Task::PREPARE) resolved_location_ = result.model_directory();
-  for (const std::string& message : result.warnings()) {
-    std::string warning = SanitizeTaskMessage(message);
-    if (std::ranges::count(warnings_, warning) == 0) warnings_.push_back(std::move(warning));
-  }
-  warnings_.resize(std::min(warnings_.size(), kMaxTaskWarningCount));
+  RecordWarnings(result);
   if (!result.error().empty() && step_ == Task::READ_PAIRS) {
     pair_error_ = fmt::format("{}: {}", node.identity.name, GetTaskError(result));
     pending_stripes_.clear();
@@ -200,8 +209,7 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
       outcome_->faulty_workers = SelectExclusions({node.identity.name});
     }
   } else if (step_ == Task::READ_ELIGIBILITY) {
-    ranking_.RecordEligibility(result);
-    model_.eligibility_id = result.eligibility_id();
+    RecordEligibility(result);
   } else if (step_ == Task::SPLIT_ITEMS) {
     ranking_.RecordSplit(node.identity.name, result, packet.attachments.at(1));
   } else if (step_ == Task::INSPECT) {
@@ -210,6 +218,20 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
     RecordShard(result);
   }
   workers_by_stripe_.erase(assignment);
+}
+
+void TransferAttempt::RecordWarnings(const proto::transfer::Result& result) {
+  for (const std::string& message : result.warnings()) {
+    std::string warning = SanitizeTaskMessage(message);
+    if (std::ranges::count(warnings_, warning) == 0) warnings_.push_back(std::move(warning));
+  }
+  warnings_.resize(std::min(warnings_.size(), kMaxTaskWarningCount));
+}
+
+void TransferAttempt::RecordEligibility(const proto::transfer::Result& result) {
+  ranking_.RecordEligibility(result);
+  model_.eligibility_id = result.eligibility_id();
+  eligibility_ = {result, blobs_.AddReference(ranking_.ListChunks(), /*is_urgent=*/true)};
 }
 
 void TransferAttempt::RecordInspection(const proto::transfer::Result& result,
@@ -370,7 +392,6 @@ void TransferAttempt::StartStep(Task::Kind kind, size_t task_count) {
 
 void TransferAttempt::StartNextStep() {
   if (step_ == Task::READ_ELIGIBILITY) {
-    eligibility_reference_ = blobs_.AddReference(ranking_.ListChunks(), /*is_urgent=*/true);
     deletion_suspension_ = {};
     return StartStep(Task::PREPARE, 1);
   }

@@ -47,6 +47,12 @@ struct TransferModel {
   bool is_exact = true;        // Whether imported shards hold the directory's factors bit for bit.
 };
 
+// What an attempt has read of a publication's restrictions.
+struct StoredEligibility {
+  proto::transfer::Result result;  // Of READ_ELIGIBILITY.
+  ReleaseHandle reference;         // To its blobs.
+};
+
 struct TransferOutcome {
   std::string error;  // Empty on success.
   bool is_retryable = false;
@@ -71,6 +77,12 @@ class TransferAttempt {
   void RestoreVersion(std::string digest, std::vector<Digest> shards, KnownItems known_items);
   // Returns why a restoration could not read the known items, which does not fail it.
   const std::string& GetPairError() const { return pair_error_; }
+
+  // Empty until the restrictions have been read.
+  const std::optional<StoredEligibility>& GetEligibility() const { return eligibility_; }
+  // Takes that of an earlier attempt, unless its blobs are lost. The files may have changed since,
+  // and an S3 prefix accepts only one content. Call it before Advance.
+  void ReuseEligibility(const StoredEligibility& eligibility);
 
   // Lets an import read a directory without checksums.
   void AllowUnverified() { allows_unverified_ = true; }
@@ -117,6 +129,8 @@ class TransferAttempt {
   bool IsRankingStep() const { return step_ == Task::SPLIT_ITEMS || step_ == Task::RANK_SEGMENT; }
   bool IsPairStep() const { return step_ == Task::WRITE_PAIRS || step_ == Task::READ_PAIRS; }
   void RecordInspection(const proto::transfer::Result& result, std::string metadata_text);
+  void RecordWarnings(const proto::transfer::Result& result);
+  void RecordEligibility(const proto::transfer::Result& result);
   void RecordShard(const proto::transfer::Result& result);
   uint64_t EstimateTaskMemory() const;
   void UpdateMemoryEstimate();
@@ -161,7 +175,7 @@ class TransferAttempt {
   std::vector<PartSummaries> imported_stripes_;
   ReleaseHandle deletion_suspension_;
   ReleaseHandle shard_reference_;
-  ReleaseHandle eligibility_reference_;
+  std::optional<StoredEligibility> eligibility_;
   std::vector<std::string> warnings_;
   TimePoint progress_time_;
   TimePoint assignment_time_;  // Of the newest task.

@@ -376,6 +376,7 @@ void TransferQueue::StartAttempt() {
       fmt::format("{:016}-{:010}", store_.GetTerm(), ++started_attempt_count_),
       transfer.request.location, std::move(model), excluded_workers_, stall_timeout);
   if (transfer.request.allows_unverified) attempt_->AllowUnverified();
+  if (eligibility_) attempt_->ReuseEligibility(*eligibility_);
   ConfirmAttempt();
 }
 
@@ -410,6 +411,7 @@ void TransferQueue::AdvanceAttempt() {
   if (outcome->is_retryable && attempt_count_ < kMaxTransferAttempts) {
     spdlog::warn("attempt {} of the transfer {} failed: {:?}", attempt_count_, transfer.id,
                  outcome->error);
+    if (attempt_->GetEligibility()) eligibility_ = attempt_->GetEligibility();
     return attempt_.reset();
   }
   CancelWorkerTasks();
@@ -448,6 +450,7 @@ void TransferQueue::PostponeStalledAttempt() {
   attempt_count_ = 0;
   ReleaseWorkerMemory();
   excluded_workers_.clear();
+  eligibility_.reset();
   if (queue_.size() > 1) MoveToEndOfQueue(transfer);
 }
 
@@ -548,6 +551,7 @@ void TransferQueue::FinishTransfer(Transfer& transfer, const std::string& error)
   attempt_count_ = pending_confirmation_count_ = 0;
   ReleaseWorkerMemory();
   excluded_workers_.clear();
+  eligibility_.reset();
   attempt_.reset();
   queue_.erase(transfer.sequence);
   queue_scope_.CancelAll();

@@ -138,11 +138,12 @@ class TransferQueue {
   // The highest request_sequence of a forgotten publication that has replaced a directory.
   uint64_t forgotten_request_sequence_ = 0;
   std::map<uint64_t, std::string> ids_by_sequence_;
-  std::map<uint64_t, Transfer*> queue_;       // The unfinished transfers, by sequence.
-  std::unique_ptr<TransferAttempt> attempt_;  // That of the first transfer of the queue.
-  uint32_t attempt_count_ = 0;                // Of that transfer, in this term.
-  std::set<std::string> excluded_workers_;    // They have stalled or failed in those attempts.
-  uint64_t started_attempt_count_ = 0;        // Of all transfers, in this term.
+  std::map<uint64_t, Transfer*> queue_;           // The unfinished transfers, by sequence.
+  std::unique_ptr<TransferAttempt> attempt_;      // That of the first transfer of the queue.
+  uint32_t attempt_count_ = 0;                    // Of that transfer, in this term.
+  std::set<std::string> excluded_workers_;        // They have stalled or failed in those attempts.
+  std::optional<StoredEligibility> eligibility_;  // Of the last of those attempts that has one.
+  uint64_t started_attempt_count_ = 0;            // Of all transfers, in this term.
   uint32_t pending_confirmation_count_ = 0;
   CallbackScope queue_scope_;  // Cancelled when a transfer finishes.
   CallbackScope scope_;

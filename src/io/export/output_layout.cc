@@ -137,6 +137,15 @@ void OutputLayout::RequireUnclaimed(const std::string& location, const FileSizes
   for (const auto& [path, size] : files) {
     if (!path.starts_with(kClaimPrefix)) continue;
     if (own_claim_prefix && path.starts_with(*own_claim_prefix)) continue;
+    const size_t label_offset = std::string_view(kClaimPrefix).size() + Digest().ToHex().size();
+    if (own_claim_prefix && path.starts_with(own_claim_prefix->substr(0, label_offset))) {
+      throw Error(ErrorCode::kConflict,
+                  "the output {} holds an unfinished publication or export of this model with "
+                  "another top-k, or another content of --group-items or --exclude-file, whose "
+                  "writes may still arrive; restore those, choose a new location, or publish a new "
+                  "{{version}} from `dsgd model rollback`",
+                  location);
+    }
     throw Error(ErrorCode::kConflict,
                 "the output {} holds an unfinished publication or export of other content, whose "
                 "writes may still arrive; repeat that command or choose a new location",
