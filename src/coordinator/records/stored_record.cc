@@ -9,8 +9,8 @@ namespace dsgd {
 namespace {
 
 // Raise it when an earlier release would misread a record, or would overlook one that references
-// blobs. Version 2 only adds to version 1, which releases up to 0.5.0 wrote.
-constexpr int kFormatVersion = 2;
+// blobs. Each version only adds to the last. Releases up to 0.5.0 wrote 1, and 0.6.0 wrote 2.
+constexpr int kFormatVersion = 3;
 
 std::string EncodeWithFormat(Json record, int format_version) {
   record["format_version"] = format_version;
@@ -35,7 +35,7 @@ void LoadRecords(const KeyValueMap& values, const std::string& prefix,
     try {
       Json record = ParseJsonText(entry->second);
       if (const Json& version = record.at("format_version");
-          version != 1 && version != kFormatVersion) {
+          !version.is_number_unsigned() || version < 1 || version > kFormatVersion) {
         throw Error(ErrorCode::kCorruption,
                     "its format version is {}, and this release reads up to {}", version.dump(),
                     kFormatVersion);

@@ -101,7 +101,7 @@ TEST_F(CatalogTermTest, AnUpgradeRaisesTheFormatOfTheIdentityAndKeepsItsFields) 
   etcd_.values[kCatalogIdentityKey] = identity.dump();
   ElectLeader();
   EXPECT_TRUE(opened_snapshot_);
-  identity.update({{"format_version", 2}, {"version_floor", 7}});
+  identity.update({{"format_version", 3}, {"version_floor", 7}});
   EXPECT_EQ(Json::parse(etcd_.values.at(kCatalogIdentityKey)), identity);
   EXPECT_THAT(UpdateCatalogIdentity(etcd_.values, {}), testing::IsEmpty());
 }

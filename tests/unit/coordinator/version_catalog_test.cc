@@ -295,9 +295,9 @@ TEST_F(VersionCatalogTest, ARollbackNeedsDurableShards) {
 
 TEST_F(VersionCatalogTest, RefusesARecordOfAnotherFormatVersion) {
   CommitVersion("first");
-  cluster.etcd.values.lower_bound(kManifestPrefix)->second = R"({"format_version": 3})";
+  cluster.etcd.values.lower_bound(kManifestPrefix)->second = R"({"format_version": 4})";
   EXPECT_THAT([&] { cluster.ElectLeader("meta-1"); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("format version is 3")));
+              testing::ThrowsMessage<Error>(testing::HasSubstr("format version is 4")));
 }
 
 }  // namespace
