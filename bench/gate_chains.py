@@ -203,7 +203,9 @@ def run_nights(
         if damage and today <= damage.end_day:
             damaged_rows = damage.apply(days[today - 1], rows[damage.column].unique())
             write_day(chain.directory / "served", today - 1, damaged_rows)
-        event = generator.choice(["", "skip", "promote", "old"], p=[0.78, 0.1, 0.06, 0.06])
+        event = generator.choice(
+            ["", "skip", "promote", "old", "repeated"], p=[0.75, 0.1, 0.07, 0.04, 0.04]
+        )
         # After a skipped night, the manual's text holds out both days, and its command one.
         validation_after = previous_until if generator.random() < 0.7 else today - 1
         if event == "skip" and nights:
@@ -231,11 +233,10 @@ def run_nights(
         elif not damage and status.get("candidate"):
             chain.cluster.run_json("model", "promote", "served", "--job", status["job_id"])
         nights.append(night)
-        if event == "old" and not damage and today > WINDOW_DAY_COUNT + 3:
-            status = chain.submit_night("served", today - 4, today - 3, *gate)
-            nights.append(
-                {"day": today - 3, "kind": "old", "is_refused": status["state"] == "failed"}
-            )
+        if event in ("old", "repeated") and not damage and today > WINDOW_DAY_COUNT + 3:
+            day = today - (3 if event == "old" else 0)
+            is_refused = chain.submit_night("served", day - 1, day, *gate)["state"] == "failed"
+            nights.append({"day": day, "kind": str(event), "is_refused": is_refused})
         previous_until, was_damaged = today, damage is not None
     return nights
 

@@ -92,6 +92,22 @@ std::optional<RowTime> FindFirstNormalDay(const DayCounts& days) {
       ->first;
 }
 
+double ComputeHeldOutActivity(const DayCounts& days, const TimeWindow& window) {
+  const CountsByDayStart counts = ParseDayCounts(days);
+  double row_count = 0;
+  double day_count = 0;
+  for (const auto [start, count] : counts) {
+    if (!window.IsValidation(start) || !window.ContainsDay(start)) continue;
+    const RowTime earlier_start = start - kWeekdayCount * kMicrosecondsPerDay;
+    const bool has_earlier_day =
+        counts.contains(earlier_start) && window.ContainsDay(earlier_start);
+    row_count += has_earlier_day ? std::min(count, counts.at(earlier_start)) : count;
+    ++day_count;
+  }
+  if (day_count == 0 || window.until == INT64_MAX) return 1;
+  return std::min(1.0, row_count / day_count / GetTypicalDayCount(counts));
+}
+
 std::set<RowTime> ListCompleteRecentDays(const DayCounts& current, const DayCounts& previous,
                                          const TimeWindow& window) {
   const CountsByDayStart counts = ParseDayCounts(current);

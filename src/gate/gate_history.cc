@@ -19,9 +19,12 @@ namespace {
 using Figure = std::optional<double>;
 
 // In their stored order.
-constexpr Figure SliceRecord::* kSliceFields[] = {
-    &SliceRecord::metric, &SliceRecord::user_count, &SliceRecord::known_pair_rate,
-    &SliceRecord::known_pair_share, &SliceRecord::newest_user_count};
+constexpr Figure SliceRecord::* kSliceFields[] = {&SliceRecord::metric,
+                                                  &SliceRecord::user_count,
+                                                  &SliceRecord::known_pair_rate,
+                                                  &SliceRecord::known_pair_share,
+                                                  &SliceRecord::newest_user_count,
+                                                  &SliceRecord::trained_user_count};
 
 Figure FindMetric(const Metrics& metrics, const char* name) {
   const auto entry = metrics.find(name);
@@ -47,7 +50,8 @@ Figure ComputeLevel(const GateHistory& history, bool is_lower_worse, const auto&
   std::vector<double> accepted_values;
   for (const VersionRecord& record : history) {
     const Figure value = get_figure(record);
-    if (!value) continue;
+    // The nights before a launch count as one, since the first day may be the busiest.
+    if (!value || (value == 0 && values == std::vector{0.0})) continue;
     if (record.is_accepted_by_user) accepted_values.clear();
     values.push_back(*value);
     accepted_values.push_back(*value);
@@ -62,13 +66,13 @@ SliceRecord ComputeSliceBaseline(const GateHistory& history, const ValidationMet
                                  const std::string* name) {
   SliceRecord baseline;
   for (const auto field : kSliceFields) {
-    const bool is_activity = field == &SliceRecord::newest_user_count;
+    const bool is_activity =
+        field == &SliceRecord::newest_user_count || field == &SliceRecord::trained_user_count;
     const bool is_error = field == &SliceRecord::metric && !IsValidatedByRanking(method.objective);
     baseline.*field = ComputeLevel(history, !is_error, [&](const VersionRecord& record) -> Figure {
       if (!is_activity && record.method != method) return std::nullopt;
       if (name == nullptr) return record.all_users.*field;
       if (record.groups.contains(*name)) return record.groups.at(*name).*field;
-      // The first day of a new group may be its busiest.
       return is_activity && record.all_users.*field ? Figure(0) : std::nullopt;
     });
   }
@@ -89,8 +93,8 @@ void to_json(Json& json, const SliceRecord& slice) {
 }
 
 void from_json(const Json& json, SliceRecord& slice) {
-  for (size_t index = 0; const auto field : kSliceFields)
-    slice.*field = ReadFigure(json.at(index++));
+  for (size_t index = 0; index < std::min(json.size(), std::size(kSliceFields)); ++index)
+    slice.*kSliceFields[index] = ReadFigure(json[index]);
 }
 
 void to_json(Json& json, const VersionRecord& record) {
@@ -135,12 +139,20 @@ VersionRecord VersionRecord::Create(const TrainingOptions& options, const TimeWi
   record.all_users.metric = FindMetric(metrics.validation, name);
   if (user_count > 0) record.all_users.user_count = static_cast<double>(user_count);
   if (has_counts) SetKnownPairs(dataset.held_out, window, record.all_users);
+  if (!has_counts && dataset.validation_count > 0 && dataset.holdout_user_fraction == 0) {
+    // Up to release 0.6.0, only these were stored.
+    SetKnownPairs({dataset.validation_count, dataset.unknown_validation_count}, window,
+                  record.all_users);
+  }
+  if (!dataset.groups.empty())
+    record.all_users.trained_user_count = static_cast<double>(dataset.user_count);
   double newest_user_count = 0;
   for (const GroupCounts& group : dataset.groups)
     newest_user_count += static_cast<double>(group.newest_user_count);
   if (newest_user_count > 0) record.all_users.newest_user_count = newest_user_count;
   for (const GroupCounts& group : dataset.groups) {
     SliceRecord& slice = record.groups[group.name];
+    slice.trained_user_count = static_cast<double>(group.user_count);
     if (has_counts) SetKnownPairs(group.held_out, window, slice);
     if (newest_user_count > 0)
       slice.newest_user_count = static_cast<double>(group.newest_user_count);

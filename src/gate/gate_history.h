@@ -26,6 +26,7 @@ struct SliceRecord {
   std::optional<double> known_pair_rate;
   std::optional<double> known_pair_share;
   std::optional<double> newest_user_count;
+  std::optional<double> trained_user_count;  // Only with groups.
 };
 
 // Jobs whose methods are equal record comparable figures.

@@ -47,6 +47,7 @@ class HistoryChecker {
         version_share_(dataset.holdout_user_fraction > 0
                            ? baseline.previous_version_share.value_or(kDefaultVersionShare)
                            : 1),
+        activity_(ComputeHeldOutActivity(dataset.rows_per_day, gate.window)),
         age_days_(ComputeAgeDays(gate, dataset)) {}
 
   void AddChecks(const Slice& slice, std::vector<GateCheck>& checks) const {
@@ -140,7 +141,7 @@ class HistoryChecker {
         (static_cast<double>(slice.version.known_pair_count) + kMinUserCount) /
         (static_cast<double>(slice.version.pair_count) + kMinUserCount);
     const double share = version_share * slice.job.known_pair_share.value_or(1);
-    const double rate = version_share * slice.job.known_pair_rate.value_or(0);
+    const double rate = version_share * slice.job.known_pair_rate.value_or(0) / activity_;
     const double kept_share =
         std::max(share / *baseline.known_pair_share, rate / *baseline.known_pair_rate);
     return DecideCheck(
@@ -169,6 +170,7 @@ class HistoryChecker {
   const bool is_ranked_;
   const bool holds_out_later_rows_;
   const double version_share_;
+  const double activity_;
   const double age_days_;
 };
 

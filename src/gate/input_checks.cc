@@ -149,7 +149,9 @@ void AddGroupCountChecks(const QualityGate& gate, const DatasetSummary& dataset,
     const GroupCounts group = match == dataset.groups.end() ? GroupCounts() : *match;
     checks.push_back(CheckGroupCount(
         gate, "user_shrinkage:" + before.name, noise_multiple,
-        static_cast<double>(group.user_count), static_cast<double>(before.user_count),
+        static_cast<double>(group.user_count),
+        std::min(static_cast<double>(before.user_count),
+                 baseline.groups[before.name].trained_user_count.value_or(0)),
         fmt::format("group {:?} has {} users, and had {} in version {}; if that is intended, pass "
                     "--max-shrinkage 1",
                     before.name, group.user_count, before.user_count, gate.previous->number)));

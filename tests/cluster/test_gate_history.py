@@ -65,10 +65,11 @@ def test_a_market_without_validation_rows_is_no_small_group(model):
     model.expect_refusal("metric_drop:JP", rows, *model.list_options(11))
 
 
-def test_a_release_is_not_mistaken_for_wrong_ids(model, holdout):
-    model.commit_nights(ROWS, [10], holdout)
-    album = ROWS[DAYS == 11].assign(item_id=10**6 + ROWS.item_id % 10)
-    status = model.commit_nights(pd.concat([ROWS, album]), [11], holdout)
+def test_a_release_on_a_quiet_weekday_is_not_mistaken_for_wrong_ids(model, holdout):
+    rows = ROWS[(DAYS % 7 != 4) | (ROWS.user_id % 10 < 7)]
+    model.commit_nights(rows, [10], holdout)
+    album = rows[rows.time == format_day(11)].assign(item_id=lambda day: 10**6 + day.item_id % 10)
+    status = model.commit_nights(pd.concat([rows, album]), [11], holdout)
     counts = status["dataset"]["held_out"]
     assert counts["unknown_pair_count"] > 0.5 * counts["known_pair_count"]
 
@@ -119,6 +120,14 @@ def test_a_busy_day_refuses_no_later_night(model):
     rows = ROWS[~IS_JP | (DAYS == 11) | ((ROWS.user_id + DAYS) % 3 == 0)]
     status = model.commit_nights(rows, [10, 11, 12])
     assert get_check(status, "newest_users:JP")["outcome"] == "passed"
+
+
+def test_a_market_is_checked_soon_after_its_launch(model):
+    rows = ROWS[~IS_JP | (DAYS > 11)]
+    model.commit_nights(rows, [9, 10, 11, 12, 13])
+    model.expect_refusal(
+        "newest_users:JP", ROWS[~IS_JP | DAYS.between(12, 13)], *model.list_options(14)
+    )
 
 
 def test_a_day_that_never_arrives_is_missing(model):

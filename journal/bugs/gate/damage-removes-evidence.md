@@ -14,6 +14,7 @@ With the largest market renamed, its check was skipped for "too few users".
 | Their share | Rejected by calculation: an album that 30% of the listeners play is half of a day's new pairs |
 | The number of known pairs per day | Rejected likewise: every holiday lowers it |
 | **The smaller of the two falls** | Only wrong ids turn known pairs into unknown ones |
+| Without regard to the day's rows | A hit on a weekend failed in 2 of the first 8 chains. The number is now relative to the rows of that day, or of the week before if fewer |
 | Unknown to the job | The second night has learned the wrong ids, so the pairs count as unknown if the version lacks their item |
 
 `lost_pairs` ignores the newer half of the days if they keep their row counts and no older pair is lost, since that is what a repair looks like.

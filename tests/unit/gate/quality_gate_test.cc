@@ -165,7 +165,7 @@ TEST_F(QualityGateTest, APromotionLowersTheBaselineButNeverRaisesIt) {
 TEST(GateHistoryTest, HasOneRecordPerDayAndABoundedSize) {
   VersionRecord record;
   for (size_t group = 0; group < kMaxGroupCount; ++group) {
-    record.groups[fmt::format("{:064}", group)] = {1.0 / 3, 2048, 1e8 / 3, 2.0 / 3, 1e8};
+    record.groups[fmt::format("{:064}", group)] = {1.0 / 3, 2048, 1e8 / 3, 2.0 / 3, 1e8, 1e8};
   }
   GateHistory history;
   for (record.number = 0; record.number < 40; ++record.number) {
@@ -174,7 +174,7 @@ TEST(GateHistoryTest, HasOneRecordPerDayAndABoundedSize) {
   }
   EXPECT_EQ(history.size(), kMaxHistoryLength);
   EXPECT_EQ(history.front().number, 27);
-  EXPECT_LT(Json(history).dump().size(), 220'000);
+  EXPECT_LT(Json(history).dump().size(), 240'000);
 }
 
 }  // namespace
