@@ -284,7 +284,7 @@ def test_a_job_fails_if_its_window_has_empty_days(shared_cluster, tmp_path, sign
         assert dataset[key] == rows.time.dt.strftime("%F").value_counts().to_dict()
     partial = plays[~plays.time.dt.day.isin([1, 2, 5])]
     error = run_job(partial, stars, "--since=2026-03-02", expected_exit_code=1)["error"]
-    assert "on 2026-03-02, 2026-03-05, where version 1" in error
+    assert "on 2026-03-02, 2026-03-05, where the days of version 1" in error
     assert "--allow-empty-days" in error
     partial_stars = stars[stars.time.dt.day != 8]
     options = ["--ratings-time-column=time", "--allow-empty-days=False"]
