@@ -19,6 +19,7 @@ weighs the rows, and encodes the next snapshot, in one pass over each user.
 - **Facts.** Every split yields `RowFacts`: counts by day, the pair sample, the digest, skipped rows and the evidence for checks. A job's
   totals follow from the facts, whether they were read or cached. A partition serves another job if that window selects the same rows, and
   no count straddles its validation time or a bin of its half-life. Otherwise it is read.
+- **Verification.** Each job compares the rows that it merges with [a checksum from when they were read](../bugs/storage/wrong-snapshot-changes-every-night.md).
 - **The plan.** Workers load and verify their snapshots while worker 0 lists the input, and offer hash ranges and keys. Worker 0 gives each
   hash to the offer with the most rows. A partition that the **sources** cover is not read. One that they cover in part is read for the other users.
 - **Moved ranges.** A source sends the blocks that another worker needs, with only their items. They are bundles of round 0, so the

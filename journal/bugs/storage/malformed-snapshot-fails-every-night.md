@@ -6,6 +6,6 @@ Validation rejected the snapshot, but each attempt loaded it again. The job gave
 **Fix.** The cache can be recomputed, so once an attempt has ended with any corruption, the job's later attempts reuse no partition. Their snapshots replace the old ones.
 Deleting only the malformed snapshot would save the other workers' reading, but the worker that detects the damage is not always the one that stores it.
 
-**Limit.** Such a change that leaves the snapshot well-formed is not detected.
+A change that leaves the snapshot well-formed is detected by [the checksum of its rows](wrong-snapshot-changes-every-night.md).
 
 **Test.** `test_a_night_replaces_a_malformed_snapshot_whose_digests_match`.
