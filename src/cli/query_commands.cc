@@ -164,10 +164,12 @@ class Query {
   }
 
   const EligibilityTable& RestrictItems(const std::vector<std::string>& names, GroupIndex group) {
-    eligibility_.emplace(EligibilitySpec{.group_items = arguments_.group_items,
-                                         .group_names = names,
-                                         .item_id_type = model_->GetInfo().dataset.item_id_type},
-                         pool_);
+    eligibility_.emplace(
+        EligibilitySpec{.group_items = arguments_.group_items,
+                        .group_names = names,
+                        .item_id_type = model_->GetInfo().dataset.item_id_type,
+                        .has_text_items = model_->GetInfo().dataset.item_text_bytes > 0},
+        pool_);
     query_.is_eligible = [this, group](IdView item) {
       return GroupFlags::IsSet(eligibility_->FindFlags(item), group);
     };

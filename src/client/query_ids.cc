@@ -38,9 +38,8 @@ std::vector<std::string> ResolveExcludedItems(const FactorSource& model, IdList 
   const auto exact_rows = FindRows(model, Side::kItems, ViewIds(texts), executor);
   list.is_exact_id = [&](auto text) { return exact_rows.contains(IdView::FromText(text)); };
   const ExcludedIds excluded(list);
-  if (has_integer_ids) {
-    excluded.RequireIntegers();
-  } else if (excluded.HasOtherReadings()) {
+  if (has_integer_ids) excluded.RequireIntegers();
+  if (excluded.HasOtherReadings()) {
     RunParallelFor(executor, model.GetPartCount(), [&](size_t part) {
       const IdColumn items = ListPartIds(model, Side::kItems, part);
       for (size_t row = 0; row < items.size(); ++row) excluded.CheckId(items[row]);

@@ -55,6 +55,7 @@ struct IngestSpec {
   bool allows_only_dislikes = false;  // The events of a refresh need no positive pair.
   // Of the version that the job follows. Unless it is 0, an empty list of users fails the job.
   uint64_t previous_excluded_user_count = 0;
+  bool may_lack_text_users = false;  // That version has some, as the model of a refresh may.
   uint32_t worker_count = 1;
   uint32_t worker_index = 0;
   // The arguments of PlanSegments. Without speeds, the segments are equal.

@@ -88,6 +88,8 @@ void MergeContentEvidence(const ContentEvidence& evidence, ContentEvidence& sum)
   MergeIdEvidence(evidence.items(), *sum.mutable_items());
   KeepSmallestText(evidence.unnamed_user_location(), *sum.mutable_unnamed_user_location());
   KeepSmallestText(evidence.table_text_row(), *sum.mutable_table_text_row());
+  KeepSmallestText(evidence.table_signed_location(), *sum.mutable_table_signed_location());
+  KeepSmallestText(evidence.table_unsigned_location(), *sum.mutable_table_unsigned_location());
 }
 
 void CheckTimeFormats(const ContentEvidence& sum) {
@@ -107,7 +109,15 @@ void CheckTrailers(const ContentEvidence& sum) {
   }
 }
 
-void RequireIntegerTableIds(const ContentEvidence& sum) {
+void RequireIntegerTableIds(const ContentEvidence& sum, IdType id_type) {
+  const bool is_signed = id_type == IdType::kInt64;
+  const std::string& location =
+      is_signed ? sum.table_unsigned_location() : sum.table_signed_location();
+  if (!location.empty()) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{}: an id does not fit the model's type {}; write 64-bit hashes with that type",
+                location, is_signed ? "int64" : "uint64");
+  }
   if (sum.table_text_row().empty()) return;
   throw Error(ErrorCode::kInvalidInput,
               "{}: the id is not an integer, as all ids of that column are in the model",

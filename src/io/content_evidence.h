@@ -39,7 +39,8 @@ void CheckUnusedColumns(const ContentEvidence& sum);
 // that a name or an option has selected the user column.
 void CheckUniqueUsers(const ContentEvidence& sum, uint64_t row_count);
 
-// For a table of groups and a model with integer ids. Throws kInvalidInput if it has a text id.
-void RequireIntegerTableIds(const ContentEvidence& sum);
+// For a table of groups and a model with integer ids. Throws kInvalidInput if an id does not fit
+// `id_type`.
+void RequireIntegerTableIds(const ContentEvidence& sum, IdType id_type);
 
 }  // namespace dsgd

@@ -9,6 +9,11 @@
 
 namespace dsgd {
 
+// The known names of the user column, in lower case, separated and enclosed by spaces.
+inline constexpr std::string_view kUserColumnNames =
+    " userid user uid username customer customerid listener listenerid memberid visitorid account "
+    "accountid ";
+
 // Returns "13" for "13.0", "13.00" or "13,0", and any text without such a suffix unchanged.
 std::string_view RemoveZeroFraction(std::string_view text);
 

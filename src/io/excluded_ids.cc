@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/error.h"
+#include "io/csv_id.h"
 #include "io/id_list.h"
 
 namespace dsgd {
@@ -34,6 +35,10 @@ std::optional<std::string> NormalizeHexadecimal(std::string_view text) {
 void VisitReadings(const ListEntry& entry, const auto& visit) {
   const auto visit_spellings = [&](IdView id) {
     visit(id, false);
+    // A 64-bit hash is signed in some systems, and unsigned in others.
+    if (id.kind == IdKind::kNegative) visit(IdView::FromUnsigned(id.bits), false);
+    if (id.kind == IdKind::kUnsigned && id.bits > INT64_MAX)
+      visit(IdView::FromSigned(static_cast<int64_t>(id.bits)), false);
     if (const auto text = NormalizeHexadecimal(id.text)) visit(IdView::FromText(*text), true);
   };
   visit_spellings(entry.id);
@@ -44,9 +49,11 @@ bool IsTextEntry(const ListEntry& entry) {
   return entry.id.kind == IdKind::kText && !entry.may_be_header;
 }
 
-bool IsColumnName(std::string_view text) {
-  const std::string name = absl::AsciiStrToLower(text);
-  return name == "id" || name.ends_with("_id") || name.starts_with("user");
+bool IsColumnName(std::string_view text, const IdList& list) {
+  std::string name = absl::AsciiStrToLower(text);
+  if (name == "id" || name.ends_with("_id") || text == list.user_column) return true;
+  std::erase_if(name, std::not_fn(absl::ascii_isalnum));
+  return kUserColumnNames.find(' ' + name + ' ') != std::string_view::npos;
 }
 
 [[noreturn]] void RefuseChangedList(const IdList& list) {
@@ -63,7 +70,8 @@ ExcludedIds::ExcludedIds(ListLoader load_list, uint64_t hash_key)
   list->VisitEntries([&](const ListEntry& entry) {
     keys_.insert(ComputeKey(entry.id));
     has_text_id_ |= IsTextEntry(entry);
-    has_only_header_ = has_only_header_ && entry.may_be_header && IsColumnName(entry.id.text);
+    has_only_header_ =
+        has_only_header_ && entry.may_be_header && IsColumnName(entry.id.text, *list);
     VisitReadings(entry, [&](IdView id, bool is_normalized) {
       has_hexadecimal_id_ |= is_normalized;
       if (id != entry.id) other_keys_.insert(ComputeKey(id));

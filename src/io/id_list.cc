@@ -119,16 +119,27 @@ std::string_view TrimCharacters(std::string_view text, std::string_view characte
   return text.substr(0, text.find_last_not_of(characters) + 1);
 }
 
+// Replaces no-break spaces, and removes zero-width ones.
+std::string ReplaceInvisibleSpaces(std::string_view text) {
+  return absl::StrReplaceAll(
+      text, {{"\u00A0", " "}, {"\u202F", " "}, {"\u200B", ""}, {kByteOrderMark, ""}});
+}
+
 // Reads the entries that are not plain text. A result is valid until the next call.
 class EntryParser {
  public:
-  explicit EntryParser(const IdList& list) : list_(list) {}
+  explicit EntryParser(const IdList& list) : list_(list) {
+    // The separators are those of an input.
+    for (const char* separator : {",", ";", "\t", "|", "::", "\x01"})
+      column_tokenizers_.emplace_back(separator, Quoting::kBackslash);
+  }
 
   void ParseEntry(ListEntry& entry) {
     line_.assign(entry.text).push_back('\n');
     const CsvRow row = tokenizer_.ParseRow(line_);
     if (row.status == CsvRowStatus::kUnclosedQuote)
-      list_.RefuseEntry(entry, "has a quote that is not closed");
+      list_.RefuseEntry(entry,
+                        "has a quote that is not closed; give such ids in a file named *.ids.json");
     const CsvField field = IsOneField(row) ? row.fields[0] : CsvField{entry.text};
     CsvIdParser parser(/*is_numeric=*/!list_.has_literal_ids);
     if (parser.DetectRoundedFloat(field)) {
@@ -143,15 +154,17 @@ class EntryParser {
     AddReading(entry.text, entry);
     if (const CsvRow other = backslash_tokenizer_.ParseRow(line_); IsOneField(other))
       AddReading(other.fields[0].text, entry);
-    // No-break spaces and zero-width spaces.
-    const std::string visible = absl::StrReplaceAll(
-        field.text, {{"\u00A0", " "}, {"\u202F", " "}, {"\u200B", ""}, {kByteOrderMark, ""}});
+    const std::string visible = ReplaceInvisibleSpaces(field.text);
     if (visible != field.text) AddReading(TrimCharacters(visible, " "), entry);
     if (field.is_quoted) return AddReading(RemoveFraction(field.text), entry);
-    // The separators are those of an input. Names contain spaces too, but seldom after a digit.
-    const std::string columns = absl::StrReplaceAll(visible, {{"::", ","}});
-    for (const std::string_view column : absl::StrSplit(columns, absl::ByAnyChar(",;\t|\x01")))
-      AddColumn(column, entry);
+    for (CsvTokenizer& tokenizer : column_tokenizers_) {
+      for (const CsvField& column : tokenizer.ParseRow(line_).fields)
+        AddColumn(ReplaceInvisibleSpaces(column.text), entry);
+    }
+    if (visible.starts_with('[') || visible.starts_with('{')) {  // As in JSON.
+      for (const std::string_view text : absl::StrSplit(visible, '"')) AddColumn(text, entry);
+    }
+    // Names contain spaces too, but seldom after a digit.
     if (const std::string word = visible.substr(0, visible.find(' ')); HasDigit(word))
       AddColumn(word, entry);
   }
@@ -166,7 +179,7 @@ class EntryParser {
   }
 
   void AddColumn(std::string_view column, ListEntry& entry) const {
-    AddReading(RemoveFraction(TrimCharacters(column, " \"'{}=")), entry);
+    AddReading(RemoveFraction(TrimCharacters(column, " \"'[]{}=")), entry);
   }
 
   void AddReading(std::string_view text, ListEntry& entry) const {
@@ -177,6 +190,7 @@ class EntryParser {
   const IdList& list_;
   CsvTokenizer tokenizer_{std::string(1, '\0'), list_.quoting};
   CsvTokenizer backslash_tokenizer_{std::string(1, '\0'), Quoting::kBackslash};
+  std::vector<CsvTokenizer> column_tokenizers_;
   std::string line_;
   std::string id_text_;
 };
@@ -218,6 +232,7 @@ IdList IdList::Decode(const Buffer& encoded) {
 void IdList::ApplyOptions(const InputOptions& options) {
   quoting = options.quoting.value_or(Quoting::kStandard);
   has_literal_ids = options.has_literal_ids;
+  user_column = options.user_column.value_or("");
 }
 
 std::vector<std::string> IdList::ListTexts() const {

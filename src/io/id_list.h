@@ -54,6 +54,7 @@ struct IdList {
   Format format = Format::kLines;
   Quoting quoting = Quoting::kStandard;
   bool has_literal_ids = false;
+  std::string user_column;  // As in InputOptions, or empty.
   // If set, returns whether an entry's text is known to be an id as it is written.
   std::function<bool(std::string_view)> is_exact_id;
 };

@@ -220,9 +220,11 @@ class CombinedSource : public InputSource {
       });
     });
     // The table must not change the type of the model's ids.
-    ContentEvidence evidence;
-    evidence.set_table_text_row(
-        ParseProto<ContentEvidence>(summary.content_evidence).table_text_row());
+    auto evidence = ParseProto<ContentEvidence>(summary.content_evidence);
+    evidence.clear_users();
+    evidence.clear_items();
+    evidence.clear_unused_columns();
+    evidence.clear_unnamed_user_location();
     return {.content_evidence = evidence.SerializeAsString(),
             .depends_on_other_files = summary.depends_on_other_files};
   }

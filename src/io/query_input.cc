@@ -42,7 +42,7 @@ uint64_t QueryInput::GetSkippedRowCount() const {
 
 void QueryInput::CheckTableIds(IdType id_type) const {
   const std::lock_guard lock(mutex_);
-  if (id_type != IdType::kString) RequireIntegerTableIds(evidence_);
+  if (id_type != IdType::kString) RequireIntegerTableIds(evidence_, id_type);
 }
 
 void QueryInput::AddSkippedRowWarning(std::string_view option,

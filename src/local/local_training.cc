@@ -75,6 +75,7 @@ std::shared_ptr<const SegmentData> IngestSegment(const LocalTrainingSpec& spec,
                        .allows_only_dislikes = spec.allows_only_dislikes,
                        .previous_excluded_user_count =
                            previous ? previous->dataset.excluded_user_count.value_or(0) : 0,
+                       .may_lack_text_users = previous && previous->dataset.user_text_bytes > 0,
                        .memory_limit_bytes = spec.memory_limit_bytes,
                        .held_bytes = initial_shard_bytes,
                        .initial_shard_count = static_cast<uint32_t>(spec.initial_shards.size()),

@@ -29,9 +29,11 @@ uint64_t HashListedItem(IdView item) { return item.ComputeHash(MixBits(2)); }
 size_t GetEligibilityBucket(uint64_t hash) { return ReduceToRange(hash, kEligibilityBucketCount); }
 
 // The users of its rows are the names of the groups.
-InputOptions GetGroupItemOptions(const std::vector<std::string>& group_items) {
+InputOptions GetGroupItemOptions(const std::vector<std::string>& group_items,
+                                 bool has_text_items = false) {
   return {.inputs = group_items,
           .user_column = "group",
+          .has_literal_ids = has_text_items,
           .is_value_optional = true,
           .table = TableKind::kGroupItems};
 }
@@ -40,8 +42,9 @@ InputOptions GetGroupItemOptions(const std::vector<std::string>& group_items) {
 std::string NormalizeGroupName(std::string_view name) {
   std::string result = absl::StrReplaceAll(absl::AsciiStrToLower(RemoveZeroFraction(name)),
                                            {{"\u00A0", ""}, {"\u200B", ""}});
-  std::erase_if(result,
-                [](char byte) { return absl::ascii_ispunct(byte) || absl::ascii_isspace(byte); });
+  std::erase_if(result, [](char byte) {
+    return std::string_view(" \t\"'._-").find(byte) != std::string_view::npos;
+  });
   return result.erase(0, result.find_first_not_of('0'));
 }
 
@@ -81,7 +84,8 @@ class EligibilityTable::Builder {
   }
 
   void ReadGroupItems(Executor& executor) {
-    const QueryInput source(GetGroupItemOptions(spec_.group_items), Objective::kPlays, spec_.roots);
+    const QueryInput source(GetGroupItemOptions(spec_.group_items, spec_.has_text_items),
+                            Objective::kPlays, spec_.roots);
     const InputListing listing = source.ListSplits();
     const std::vector<InputSplit>& splits = listing.splits;
     table_.warnings_ = listing.warnings;

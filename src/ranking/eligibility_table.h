@@ -24,6 +24,7 @@ struct EligibilitySpec {
   std::vector<std::string> group_names;  // The users' groups, by GroupIndex.
   IdColumn excluded_ids;                 // They are eligible for nobody.
   IdType item_id_type = IdType::kInt64;  // The model's.
+  bool has_text_items = false;           // Then the CSV field 7.0 is text too.
   AllowedRoots roots;
   std::function<void()> report_progress = [] {};  // Thread-safe. It may throw.
 };

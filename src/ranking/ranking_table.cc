@@ -100,7 +100,8 @@ class TableWriter {
     if (options_.group_items.empty()) return {};
     const EligibilityTable table({.group_items = options_.group_items,
                                   .group_names = summary.groups.names,
-                                  .item_id_type = spec_.model.dataset.item_id_type},
+                                  .item_id_type = spec_.model.dataset.item_id_type,
+                                  .has_text_items = spec_.model.dataset.item_text_bytes > 0},
                                  executor_);
     std::ranges::copy(table.GetWarnings(), std::back_inserter(summary.warnings));
     return table.FindFlags(items_.GetIds());

@@ -51,6 +51,7 @@ BAD_USER_GROUPS = {
     "row 62: expected 2 columns": {"0.csv": format_groups(USERS) + "61,DE,Halle\n"},
     "row 62: the group is empty": {"0.csv": format_groups(USERS) + "61,\n"},
     "row 62: the id is not an integer": {"0.csv": format_groups([*USERS, "'61'"])},
+    "does not fit the model's type int64": {"0.csv": format_groups([*USERS, 2**63])},
     "may have lost digits": {"0.csv": format_groups([*USERS, "1.2E7"])},
     "no user of --user-groups": {"0.csv": format_groups(range(100, 160))},
     "license.txt has the table's header": {
@@ -77,7 +78,10 @@ def test_a_table_that_would_lose_users_is_refused(directory, tmp_path, message):
 
 def test_a_user_may_lack_a_group(directory, tmp_path):
     # The model's one user of the table is not in its first batch.
-    files = {"users/0.csv": format_groups([*range(100, 70_000), 2]), "users/README.md": "Markets"}
+    files = {
+        "users/0.csv": format_groups([*range(100, 70_000), 2]),
+        "users/README.md": "It maps each user_id to a group\nand it is made anew each night\n",
+    }
     result = run_dsgd_json(
         "recommend", directory / "model", "--user=1", *write_tables(tmp_path, files)
     )
@@ -85,14 +89,28 @@ def test_a_user_may_lack_a_group(directory, tmp_path):
     assert "skipped 1 side file" in result["warnings"][0]
 
 
-@pytest.mark.parametrize("dates", [("2026-06-01", "2027-01-30"), ("20260601", "20270130")])
+@pytest.mark.parametrize(
+    "dates", [("on=2026-06-01", "on=2027-01-30"), ("20260601", "20270130"), ("month=1", "month=2")]
+)
 def test_snapshots_of_licences_are_not_merged(directory, tmp_path, dates):
-    paths = [f"licensed/dt={date}" for date in dates]
+    paths = [f"licensed/{date}" for date in dates]
     write_tables(tmp_path, {f"{path}/0.csv": LICENSED for path in paths})
     query = ["recommend", directory / "model", "--user=1", "--group=DE", "--group-items"]
     result = run_dsgd(*query, tmp_path / "licensed", expected_exit_code=1)
     assert "no time window applies" in result.stderr
     assert len(run_dsgd_json(*query, tmp_path / paths[1])["items"]) == 1
+
+
+def test_a_valid_table_is_read_as_it_is_written(tmp_path):
+    files = {"log.csv": "user_id,item_id\n1,7.0\n1,8.0\n2,7.0\n2,9.0\n"}
+    files["users/0.csv"] = "user_id,group\n1,premium\n2,premium+\n"
+    for item in (7, 8):
+        files[f"licensed/label=1000{item}/0.csv"] = f"group,item_id\npremium,{item}.0\n"
+    files["licensed/current/0.csv"] = "group,item_id\npremium,7.0\n"
+    options = write_tables(tmp_path, files)
+    run_dsgd("train", tmp_path / "log.csv", *JOB, "--literal-ids", "--output", tmp_path / "model")
+    result = run_dsgd_json("recommend", tmp_path / "model", "--user=1", *options)
+    assert sorted(item["id"] for item in result["items"]) == ["7.0", "8.0"]
 
 
 @pytest.mark.xfail(strict=True, reason="text ids of the table are compared as bytes")

@@ -17,7 +17,7 @@ UUID = str(uuid.UUID(int=0xABCDEF << 90))
 UPPER_CASE_UUID = str(uuid.UUID(int=0xFEDCBA << 90)).upper()
 # Each is both a user and an item.
 IDS = ["id-1", "id-2", "zoë", "3", "4", "4.0", UUID, UPPER_CASE_UUID, "auth0|17", 'dj "shadow"']
-IDS += ["Heroes", '"Heroes"', "Help ", "Help", "NA", "Earth, Wind & Fire"]
+IDS += ["Heroes", '"Heroes"', "Help ", "Help", "NA", "-5", "Earth, Wind & Fire"]
 JOB = ["--objective=plays", "--rank=2", "--epochs=1"]
 
 
@@ -72,6 +72,11 @@ def test_an_entry_excludes_one_id(directory, cluster, tmp_path, name, content, e
 
 MISREAD_LINES = {
     "comma": (b"id-1,takedown", 'may mean the id "id-1"'),
+    "separator-in-id": (b"auth0|17,erased", 'may mean the id "auth0|17"'),
+    "quoted-column": (b'"Earth, Wind & Fire",erased', 'may mean the id "Earth, Wind & Fire"'),
+    "json-array": (b'["id-1"]', 'may mean the id "id-1"'),
+    "json-object": (b'{"id": "id-1"}', 'may mean the id "id-1"'),
+    "unsigned-hash": (b"%d" % (2**64 - 5), 'may mean the id "-5"'),
     "index": (b"0;id-1", 'may mean the id "id-1"'),
     "zero-column": (b"3,0", 'may mean the id "3"'),
     "bar": (b"id-1|2027-01-30", 'may mean the id "id-1"'),
@@ -146,8 +151,9 @@ def test_an_emptied_list_brings_no_user_back(directory, cluster, tmp_path):
         cluster.run(*submit, "--exclude-user-file", path)
     run_dsgd("train", *job, "--exclude-user-file", path, "--output", model)
     options = ["--exclude-user-file", path, "--output", tmp_path / "output"]
-    for content in ("", "user_id\n"):
+    for content in ("", "user_id\n", "Listener\n"):
         path.write_text(content)
+        cluster.run("submit", *job, "--model=first-night", "--wait", *options[:2])
         for result in [
             cluster.run(*submit, *options[:2], expected_exit_code=1),
             run_dsgd("train", *job, "--warm-start", model, *options, expected_exit_code=1),
@@ -156,6 +162,14 @@ def test_an_emptied_list_brings_no_user_back(directory, cluster, tmp_path):
             assert "lists no user, but the previous version excluded 1" in result.stderr
     path.write_text("alice\n")
     cluster.run(*submit, *options[:2])
+
+
+def test_a_refresh_of_integer_users_accepts_the_list_of_the_model(directory, tmp_path):
+    (tmp_path / "ids").write_text("id-1\nid-2\n")
+    (tmp_path / "events.csv").write_text("user_id,item_id\n3,4\n")
+    options = ["--exclude-user-file", tmp_path / "ids", "--output", tmp_path / "refresh"]
+    summary = run_dsgd_json("refresh", directory / "model", tmp_path / "events.csv", *options)
+    assert summary["user_count"] == 1
 
 
 @pytest.fixture

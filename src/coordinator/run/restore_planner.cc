@@ -54,6 +54,11 @@ std::string ComputeDatasetKey(const JobRunSpec& spec) {
     text += "previous" + spec.gate.previous->metadata.digest;
     for (const Digest& blob : spec.gate.previous->trained_pair_blobs) text += blob.ToHex();
   }
+  // The ingest of such a job refuses an empty list.
+  if (spec.input.exclude_user_file && spec.gate.previous &&
+      spec.gate.previous->metadata.dataset.excluded_user_count > 0) {
+    text += "excluded users";
+  }
   if (MaySampleHoldout(spec.options)) text += "sampled holdout";
   if (spec.keeps_known_items) text += "known items";
   return Digest::Compute(text).ToHex();

@@ -92,12 +92,13 @@ std::optional<RowTime> ToKnownTime(RowTime time) {
 // In a column of integers, text can be no user. The evidence includes the excluded users' rows.
 void CheckListedUsers(const InputFacts& facts, RoundContext& context) {
   const ContentEvidence& evidence = facts.read_totals.content_evidence();
-  if (facts.summary.user_id_type == IdType::kString || evidence.users().has_other_text_id() ||
-      !evidence.users().last_row().empty()) {
+  if (context.spec.may_lack_text_users || facts.summary.user_id_type == IdType::kString ||
+      evidence.users().has_other_text_id() || !evidence.users().last_row().empty()) {
     return;
   }
   context.GetExcludedUsers().RequireIntegers();
-  RunWithTableErrors(TableKind::kUserGroups, [&] { RequireIntegerTableIds(evidence); });
+  RunWithTableErrors(TableKind::kUserGroups,
+                     [&] { RequireIntegerTableIds(evidence, facts.summary.user_id_type); });
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 
 #include "base/error.h"
 #include "base/number_parser.h"
+#include "io/csv_id.h"
 #include "io/sources/column_sample.h"
 #include "io/sources/row_collector.h"
 #include "model/objectives/objective.h"
@@ -30,9 +31,7 @@ struct Role {
 };
 
 constexpr std::array<Role, kRoleCount> kRoles = {{
-    {"user", &InputOptions::user_column,
-     " userid user uid username customer customerid listener listenerid memberid visitorid account "
-     "accountid "},
+    {"user", &InputOptions::user_column, kUserColumnNames},
     {"item", &InputOptions::item_column,
      " itemid item iid movie movieid track trackid song songid artist artistid product productid "
      "book bookid isbn asin sku "},

@@ -163,7 +163,7 @@ SplitSummary RowCollector::Finish(ContentEvidence evidence) {
         time_parser_.GetEvidence(request_.split.layout().location(), request_.split.is_rating()),
         evidence);
   }
-  evidence.set_table_text_row(table_text_row_);
+  evidence.MergeFrom(table_evidence_);
   summary_.content_evidence = evidence.SerializeAsString();
   return summary_;
 }
@@ -183,7 +183,8 @@ bool RowCollector::CheckTextId(uint64_t row, std::string_view role, std::string_
   } else {
     text_bytes_ += text.size();
     if (!table_id_role_.empty() && role == table_id_role_) {
-      table_text_row_ = fmt::format("{}, {}", request_.location, format_row_(row, false));
+      table_evidence_.set_table_text_row(
+          fmt::format("{}, {}", request_.location, format_row_(row, false)));
       table_id_role_ = {};
     }
     return true;
@@ -195,6 +196,20 @@ void RowCollector::PassOnBatch(const RatingBatch& batch) {
   has_flushed_ = true;
   AddIdSpellings(batch.users, request_.location, *spellings_.mutable_users());
   AddIdSpellings(batch.items, request_.location, *spellings_.mutable_items());
+  ConsumeBatch(batch);
+}
+
+void RowCollector::ConsumeBatch(const RatingBatch& batch) {
+  const IdColumn& ids =
+      request_.options.table == TableKind::kUserGroups ? batch.users : batch.items;
+  for (size_t row = 0; request_.options.table && row < ids.size(); ++row) {
+    const IdView id = ids[row];
+    if (id.bits <= INT64_MAX) continue;
+    std::string& location = id.kind == IdKind::kNegative
+                                ? *table_evidence_.mutable_table_signed_location()
+                                : *table_evidence_.mutable_table_unsigned_location();
+    if (location.empty()) location = request_.location;
+  }
   request_.consume(batch);
 }
 

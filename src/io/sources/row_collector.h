@@ -97,6 +97,7 @@ class RowCollector {
   bool CheckTextId(uint64_t row, std::string_view role, std::string_view text);
   bool SelectPartitionRow(uint64_t row);
   void PassOnBatch(const RatingBatch& batch);
+  void ConsumeBatch(const RatingBatch& batch);
   void Flush();
 
   const ReadRequest& request_;
@@ -115,7 +116,7 @@ class RowCollector {
   bool has_flushed_ = false;
   // The role of a table's ids, until one of them is text. Otherwise empty.
   std::string_view table_id_role_;
-  std::string table_text_row_;  // As in ContentEvidence.
+  ContentEvidence table_evidence_;
 };
 
 }  // namespace dsgd

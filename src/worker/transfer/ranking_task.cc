@@ -49,17 +49,11 @@ uint64_t MeasureMemoryBudget(uint64_t limit_bytes) {
   return std::max(unused_bytes / kRankingMemoryDivisor, limit_bytes / kMinRankingMemoryDivisor);
 }
 
-// Text ids are compared with the list by the tasks that hold them, so it follows the table's blobs.
-bool HasListBlob(const proto::transfer::Task& task, const Json& metadata) {
-  return task.has_exclude_file() &&
-         ModelInfo::Parse(metadata).dataset.item_id_type == IdType::kString;
-}
-
 SegmentBlobs OpenSegment(const RankingTaskContext& context) {
   const proto::transfer::SegmentBlobs& segment = context.task.segment();
   std::vector<Digest> eligibility = ParseDigests(segment.eligibility());
   std::optional<Digest> excluded_list;
-  if (!eligibility.empty() && HasListBlob(context.task, context.metadata)) {
+  if (!eligibility.empty() && context.task.has_exclude_file()) {
     excluded_list = eligibility.back();
     eligibility.pop_back();
   }
@@ -86,6 +80,7 @@ std::vector<Buffer> RunEligibilityTask(const RankingTaskContext& context, const 
   const DatasetSummary dataset = ModelInfo::Parse(context.metadata).dataset;
   EligibilitySpec spec{.group_items = {task.group_items().begin(), task.group_items().end()},
                        .item_id_type = dataset.item_id_type,
+                       .has_text_items = dataset.item_text_bytes > 0,
                        .roots = roots,
                        .report_progress = context.report_progress};
   if (!spec.group_items.empty()) {
@@ -103,7 +98,8 @@ std::vector<Buffer> RunEligibilityTask(const RankingTaskContext& context, const 
   for (const std::string& warning : table.GetWarnings()) result.add_warnings(warning);
   std::vector<Buffer> blobs = table.Encode(pool);
   result.set_eligibility_id(ComputeEligibilityId(blobs));
-  if (list && HasListBlob(task, context.metadata)) blobs.push_back(list->Encode());
+  // The tasks that hold the items compare them with the list, whose blob is the last.
+  if (list) blobs.push_back(list->Encode());
   for (const Buffer& blob : blobs) result.add_chunk_digests(Digest::Compute(blob.AsText()).ToHex());
   return blobs;
 }

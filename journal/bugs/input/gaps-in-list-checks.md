@@ -1,0 +1,19 @@
+# The first checks of lists and tables had gaps, and refused valid input
+
+**Found by** an independent tester, a language model, who attacked [the new reader](../../design/id-lists.md).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `auth0\|u5,gdpr` and `["t1"]` excluded nobody | A line was split at all separators at once, without quotes | The columns under each separator, and JSON's strings, are other readings |
+| uint64 hashes missed half of an int64 log | They are other integers | In a list, the other sign is another reading. A table's ids must fit the model's type |
+| An emptied list passed with the header `listener`, or with another model's stored segments | The names were guessed, and only ingest checks | The log's known names, and a separate key for the segments of such a job |
+| Snapshots in `month=` or bare directories were merged, and `label_id=10001` was refused | Any number that could be a time was a date | One pattern for directory names |
+| `--group-items` read `7.0` as 7 for a model with that text id | The table's first rows decided | The model's ids decide |
+| A refresh with only integer users refused the model's list | The events decided the type | The model's text ids count |
+| A README, or `premium+` beside `premium`, was refused | Any sentence could be a header, and all punctuation was spelling | Only a first line with separators; only spaces, quotes, `.`, `_` and `-` |
+
+**Not changed.** A publication reads its list with standard quoting, since a version does not record `--quoting`. It refuses an id that starts with an open quote, and names `*.ids.json`.
+
+**Cost.** A list of 64-bit hashes takes half as much memory again. The first repetition of a model's first job with excluded users does not skip ingest.
+
+**Tests.** The cases in tests/cluster/test_id_lists.py and test_group_tables.py.
