@@ -235,7 +235,8 @@ class Coordinator::State {
 
   size_t CountToleratedFailures() const {
     if (!versions.AreManifestsRead()) return 0;
-    const size_t count = blobs.CountToleratedFailures();
+    const size_t count =
+        std::min(blobs.CountToleratedFailures(), datasets.GetRepair().CountToleratedFailures());
     const JobRun* run = jobs.GetRun();
     return run != nullptr ? std::min(count, run->CountToleratedFailures()) : count;
   }

@@ -5,7 +5,7 @@ import json
 import dsgd
 import pytest
 from support.gate_jobs import create_genre_log
-from support.local_cluster import run_dsgd_json, wait_until
+from support.local_cluster import has_exited, run_dsgd_json, wait_until
 
 SMALL_JOB = ("synthetic:ratings=20000,seed=1", "--rank", 16, "--epochs", 2)
 ENDLESS_JOB = ("synthetic:ratings=200000,seed=1", "--epochs", 10000)
@@ -99,6 +99,26 @@ def test_a_suspended_job_survives_the_planned_replacement_of_its_workers(
         cluster.kill(*old_names, wipe=True)
         cluster.run("job", "cancel", blocker["job_id"])
         assert cluster.run_json("job", "wait", job["job_id"])["digest"] == expected["digest"]
+
+
+def test_a_worker_exits_and_the_status_says_so_if_no_other_can_take_its_segments(create_cluster):
+    cluster = create_cluster(meta_count=1, worker_count=4)
+    cluster.update_config("worker-3", segment_cache_bytes=0)
+    with cluster:
+        cluster.run("cluster", "drain", "worker-3")
+        job = cluster.run_json("submit", *ENDLESS_JOB, "--grid-size=6", "--model=sweep")
+        wait_until(lambda: len(list(cluster.directory.glob("*/segments/*.segment"))) == 9)
+        suspend_job(cluster, job)
+        cluster.run("cluster", "drain", "worker-3", "--undo")
+        process = cluster.get_process("worker-0")
+        process.terminate()
+        wait_until(lambda: has_exited(process), "the exit")
+
+        def lacks_only_those_segments():
+            status = cluster.get_status()
+            return (status["under_replicated"], status["tolerated_failure_count"]) == (3, 1)
+
+        wait_until(lacks_only_those_segments)
 
 
 def test_a_suspended_job_resumes_after_its_warm_start_was_restored(create_cluster, tmp_path):

@@ -68,3 +68,23 @@ def test_a_deleted_version_leaves_no_retained_shard_on_a_worker_that_was_down(
         restart_leader(cluster)
         cluster.start_nodes(absent_worker)
         wait_until(lambda: not list_blob_names(cluster), "the deletion on the returned worker")
+
+
+def test_a_deletion_before_a_restore_does_not_release_a_later_version(create_cluster, tmp_path):
+    def restore_backup(name):
+        cluster.run("cluster", "restore", tmp_path / name)
+        cluster.wait_until_live(*cluster.list_nodes())
+
+    with create_cluster(meta_count=1, worker_count=3) as cluster:
+        cluster.run_job(1)
+        cluster.run("cluster", "backup", "--output", tmp_path / "first")
+        restore_backup("first")
+        cluster.run("model", "delete", "m", "--all")
+        wait_until(lambda: not list_blob_names(cluster), "the deletion")
+        cluster.run("cluster", "backup", "--output", tmp_path / "older")
+        digest = cluster.run_job(1)["digest"]  # It has the same shards.
+        cluster.run("cluster", "backup", "--output", tmp_path / "newer")
+        restore_backup("older")
+        cluster.wait_for_garbage_collection()
+        restore_backup("newer")
+        assert cluster.export_digest("m") == digest

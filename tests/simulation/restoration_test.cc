@@ -338,6 +338,22 @@ TEST_F(RestorationTest, TheGateComparesWithTheTrainedPairsOfThePublication) {
   EXPECT_EQ(GetClusterWarnings(), "[]");
 }
 
+TEST_F(RestorationTest, APublicationThatSucceedsAfterAnyFaultHasThePairs) {
+  const fs::path blob = fs::directory_iterator(root_ + "/.dsgd-pairs-1")->path();
+  for (const TransferFault fault : {TransferFault::kCrash, TransferFault::kIoError}) {
+    for (size_t index = 0; !HasFailure(); ++index) {
+      const std::string root = fmt::format("{}/{}-{}", root_, static_cast<int>(fault), index);
+      cluster_.ScheduleFault(fault, index);
+      PublishVersion(1, root + "/{version}");
+      const std::optional<std::string> operation = cluster_.StopFault();
+      cluster_.EndFault();
+      if (!operation) break;
+      EXPECT_TRUE(HaveSameContent(blob, root / fs::path(".dsgd-pairs-1") / blob.filename()))
+          << *operation;
+    }
+  }
+}
+
 TEST_F(RestorationTest, TrainedPairsAreRestoredWithoutReplacingAShard) {
   EraseTrainedPairs(/*keeps_publication=*/true);
   const std::string id = SubmitJob("m", /*is_warm_start=*/true);

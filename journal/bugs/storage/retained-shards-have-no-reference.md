@@ -16,7 +16,10 @@ or for a version that it has deleted. The blobs of deleted versions that precede
 **Options.** Releasing a shard as soon as the catalog references it needs a write on every node, and still misses a worker that is down until after the deletion.
 
 **Cost.** Retained shards keep three copies, so freeing them by hand needs all nodes stopped. A version that was deleted under the restored catalog is also gone for a newer backup.
-Each restore leaves about 35 bytes per blob of the versions that it lists in the catalog.
+A restore leaves about 35 bytes per blob of the versions that it lists in the catalog, until the next one.
+
+**A wrong guess.** The released blobs were first recorded for good. An independent tester, a language model, trained the same bits again and restored a backup from before that job, which deleted its shards.
+A release now holds only until the next loss of writes.
 
 **Tests.** tests/cluster/test_retained_shards.py and `CatalogFileTest.ACopyOfARetainedBlobIsKeptUntilItIsReleased`. Three tests in test_catalog_identity.py required a drain or a deletion
 to be blocked. They now require three other copies before `drained`, and that an unknown shard stays.

@@ -8,7 +8,7 @@ It also failed after its warm start had been restored from a publication, althou
 **Cause.** Drains and handovers asked only the blob directory and the running job, and nothing could copy a stored segment. The segments' key hashed the shards of the warm start and of the baseline, which a restoration replaces.
 
 **Fix.** Workers report the segments of suspended jobs, and `SegmentRepair` keeps each on as many workers in service as the job has replicas, until the job trains again.
-Drains, handovers, readiness and `under_replicated` ask it. `SegmentCopier` copies one part at a time, since another job holds the memory. Other jobs' segments and snapshots no longer evict these.
+Drains, handovers, readiness, `under_replicated` and `tolerated_failure_count` ask it. `SegmentCopier` copies one part at a time, since another job holds the memory. Other jobs' segments and snapshots no longer evict these.
 The key has the versions' digests, and a job finds its own segments under the key that its state records, so that of an earlier release needs no recomputation.
 
 | Option | Why not |

@@ -10,10 +10,6 @@ namespace {
 // A source from which this many workers could not copy a segment is given up.
 constexpr size_t kMaxTargetsPerSource = 8;
 
-size_t CountEligibleHolders(const std::vector<const NodeRecord*>& holders) {
-  return std::ranges::count_if(holders, &NodeRecord::IsEligible);
-}
-
 }  // namespace
 
 void SegmentRepair::HandleNodeChange(const NodeRecord& node) {
@@ -73,29 +69,34 @@ void SegmentRepair::OrderCopies() {
   busy_sources_.clear();
   needed_workers_.clear();
   handover_workers_.clear();
-  lacking_count_ = 0;
+  tolerated_failure_count_ = SIZE_MAX;
+  std::erase_if(holders_by_segment_,
+                [this](const auto& entry) { return !datasets_.contains(entry.first.first); });
+  for (auto& [segment, holders] : holders_by_segment_) holders.clear();
 
-  std::map<SegmentId, Holders> holders_by_segment;
   size_t eligible_count = 0;
   for (const auto& [name, worker] : workers_) {
     const NodeRecord& node = membership_.GetNodes().at(name);
     eligible_count += node.IsEligible();
     if (worker.copy) busy_sources_.insert(worker.copy->source);
     for (const SegmentId& segment : worker.segments) {
-      if (datasets_.contains(segment.first)) holders_by_segment[segment].push_back(&node);
+      if (datasets_.contains(segment.first)) holders_by_segment_[segment].push_back(&node);
     }
   }
   std::multimap<size_t, SegmentId> lacking_segments;  // The scarcest first.
-  for (const auto& [segment, holders] : holders_by_segment) {
-    const size_t copy_count = CountEligibleHolders(holders);
+  for (const auto& [segment, holders] : holders_by_segment_) {
+    const size_t staying_count = std::ranges::count(holders, false, &NodeRecord::is_leaving);
+    tolerated_failure_count_ =
+        std::min(tolerated_failure_count_, std::max<size_t>(staying_count, 1) - 1);
+    const size_t copy_count = std::ranges::count_if(holders, &NodeRecord::IsEligible);
     if (copy_count < std::min<size_t>(datasets_.at(segment.first), eligible_count) ||
         copy_count == 0)
       lacking_segments.emplace(copy_count, segment);
   }
+  lacking_count_ = lacking_segments.size();
   for (const auto& [copy_count, segment] : lacking_segments) {
-    const Holders& holders = holders_by_segment.at(segment);
+    const Holders& holders = holders_by_segment_.at(segment);
     const bool can_copy = OrderCopy(segment, holders);
-    lacking_count_ += can_copy;
     for (const NodeRecord* holder : holders) {
       needed_workers_.insert(holder->identity.name);
       if (can_copy) handover_workers_.insert(holder->identity.name);

@@ -29,14 +29,16 @@ class SegmentRepair {
   // Call it periodically.
   void OrderCopies();
 
-  // Returns the number of segments that lack a copy which a worker could make.
+  // Returns the number of segments that too few workers in service have.
   size_t CountLackingSegments() const { return lacking_count_; }
-  // Whether the worker may hold such a segment.
+  // Returns how many staying workers can fail while each segment keeps a copy.
+  size_t CountToleratedFailures() const { return tolerated_failure_count_; }
+  // Whether the worker may hold a segment that lacks a copy which another worker could make.
   bool IsHandingOver(const std::string& name) const;
   // Whether it may hold a segment that too few workers in service have, even if none can take it.
   bool IsWorkerNeeded(const std::string& name) const;
   // Whether any segment may lack a copy which a worker could make.
-  bool IsRepairing() const { return IsOutdated() || lacking_count_ > 0; }
+  bool IsRepairing() const { return IsOutdated() || !handover_workers_.empty(); }
 
  private:
   using SegmentId = std::pair<std::string, uint32_t>;
@@ -71,10 +73,13 @@ class SegmentRepair {
 
   // As of the last OrderCopies.
   DatasetCopyCounts datasets_;
+  // It keeps the segments whose holders are all gone.
+  std::map<SegmentId, Holders> holders_by_segment_;
   std::set<std::string> busy_sources_;
   std::set<std::string> needed_workers_;
   std::set<std::string> handover_workers_;
   size_t lacking_count_ = 0;
+  size_t tolerated_failure_count_ = SIZE_MAX;
 };
 
 }  // namespace dsgd

@@ -65,11 +65,18 @@ MetaWrite EncodeSummary(const ModelVersion& version) {
   return {GetVersionSummaryKey(version.model, version.number), EncodeRecord(version.ToSummary())};
 }
 
-MetaWrite EncodeReleasedBlobs(const VersionId& version, const std::vector<Digest>& digests) {
+std::string GetReleasedBlobKey(const VersionId& version) {
+  return fmt::format("{}{}/{:020}", kReleasedBlobPrefix, version.first, version.second);
+}
+
+MetaWrite EncodeReleasedBlobs(const VersionId& version, const std::vector<Digest>& digests,
+                              uint64_t version_floor) {
   Json blobs = Json::array();
   for (const Digest& digest : digests) blobs.push_back(digest.ToHex());
-  return {fmt::format("{}{}/{:020}", kReleasedBlobPrefix, version.first, version.second),
-          EncodeRecord({{"blobs", std::move(blobs)}})};
+  return {GetReleasedBlobKey(version), EncodeRecord({{"model", version.first},
+                                                     {"version", version.second},
+                                                     {"version_floor", version_floor},
+                                                     {"blobs", std::move(blobs)}})};
 }
 
 MetaWrite EncodeManifest(const ModelVersion& version) {
@@ -127,9 +134,15 @@ VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory&
     }
   }
   LoadRecords(snapshot, kDeletionPrefix, [this](const Json& record) { LoadDeletions(record); });
-  LoadRecords(snapshot, kReleasedBlobPrefix, [this](const Json& record) {
+  std::vector<MetaWrite> outdated_releases;
+  LoadRecords(snapshot, kReleasedBlobPrefix, [&](const Json& record) {
+    // The writes that were lost since may include a version with the same blobs.
+    if (record.at("version_floor") != version_floor_)
+      return outdated_releases.push_back({GetReleasedBlobKey(
+          {record.at("model").get<std::string>(), record.at("version").get<uint64_t>()})});
     blobs_.ReleaseRetainedBlobs(ParseDigests(record.at("blobs").get<std::vector<std::string>>()));
   });
+  CommitInBatches(store_, outdated_releases);
   LoadRecords(snapshot, kLeasePrefix, [this](const Json& record) {
     const VersionId version(record.at("model").get<std::string>(),
                             record.at("version").get<uint64_t>());
@@ -551,7 +564,7 @@ void VersionCatalog::DeleteExpiredRecords() {
     deleted_blob_count += digests.size();
     if (version.second <= version_floor_) {
       blobs_.ReleaseRetainedBlobs(digests);
-      writes.push_back(EncodeReleasedBlobs(version, digests));
+      writes.push_back(EncodeReleasedBlobs(version, digests, version_floor_));
     }
     manifest_errors_.erase(version);
     models_.at(version.first).erase(version.second);

@@ -84,6 +84,19 @@ class SegmentStoreTest : public testing::Test {
     return true;
   }
 
+  // Returns the parts of a durable segment, and sets `manifest`.
+  std::vector<Buffer> ReadParts(const std::string& name, SegmentManifest& manifest) {
+    std::vector<Buffer> parts;
+    for (int index = 0; index == 0 || index < manifest.parts_size(); ++index) {
+      process->store.ReadPart(name, index, [&](const auto& read, std::optional<Buffer> part) {
+        manifest = read;
+        parts.push_back(std::move(part).value_or(Buffer()));
+      });
+      simulator.RunFor(100ms);
+    }
+    return parts;
+  }
+
   Simulator simulator{1};
   SimulatedDisk disk{simulator};
   SubdirectoryDisk blob_files{disk, ""};
@@ -92,6 +105,41 @@ class SegmentStoreTest : public testing::Test {
   SegmentStoreOptions options{UINT64_MAX, "release"};
   std::unique_ptr<Process> process;
 };
+
+TEST_F(SegmentStoreTest, ACopyCountsOnlyOnceAllOfItsPartsAreIntactAndDurable) {
+  StoreSegment("a");
+  SegmentManifest manifest;
+  const std::vector<Buffer> parts = ReadParts("a-0", manifest);
+  ASSERT_GT(parts.size(), 2);
+  for (const bool is_damaged : {true, false}) {
+    process->store.RetainDatasets({});
+    process->store.RetainDatasets({"a"}, {"a"});
+    const ReleaseHandle ingest_pause = process->store.PauseWrites();
+    process->store.StartCopy(manifest, parts[0]);
+    for (simulator.RunFor(12s); process->store.IsCopying("a-0"); simulator.RunFor(100ms)) {
+      EXPECT_FALSE(process->store.HasSegment("a", 0));
+      EXPECT_TRUE(process->store.ListDurableSuspendedSegments().empty());
+      process->store.CancelWrites();
+      const int index = process->store.FindAwaitedPart("a-0").value_or(0);
+      ASSERT_GT(index, 0);
+      process->store.AddCopiedPart("a-0", parts.at(is_damaged ? 0 : index));
+    }
+    EXPECT_EQ(process->store.ListDurableSuspendedSegments().size(), is_damaged ? 0 : 1);
+    EXPECT_EQ(segment_files.ListFiles().empty(), is_damaged);
+  }
+  RestartAfterPowerCut();
+  EXPECT_TRUE(TryLoadSegment("a"));
+}
+
+TEST_F(SegmentStoreTest, AnotherJobDoesNotEvictTheSegmentsOfASuspendedOne) {
+  options.limit_bytes = 3 * kSegmentBytes / 2;
+  RestartAfterPowerCut();
+  StoreSegment("suspended");
+  process->store.RetainDatasets({"suspended"}, {"suspended"});
+  StoreSegment("urgent");
+  EXPECT_TRUE(TryLoadSegment("suspended"));
+  EXPECT_FALSE(TryLoadSegment("urgent"));
+}
 
 TEST_F(SegmentStoreTest, ADeletionIsCompletedOnceTheDiskWorksAgain) {
   for (const bool should_restart : {false, true}) {
