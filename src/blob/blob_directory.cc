@@ -339,6 +339,13 @@ size_t BlobDirectory::CountCopies(const std::string& node_name) const {
   return state_->GetIndex().GetInventory(node_name).digests->size();
 }
 
+void BlobDirectory::KeepRetainedBlobs(const std::vector<Digest>& digests) {
+  for (const Digest& digest : digests) {
+    if (BlobEntry* blob = state_->GetIndex().FindBlob(digest)) blob->was_version_shard = false;
+    state_->GetIndex().Review(digest);
+  }
+}
+
 void BlobDirectory::ReleaseRetainedBlobs(const std::vector<Digest>& digests) {
   state_->GetReferences().ReleaseRetainedBlobs(digests);
 }

@@ -134,6 +134,8 @@ VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory&
     }
   }
   LoadRecords(snapshot, kDeletionPrefix, [this](const Json& record) { LoadDeletions(record); });
+  for (const auto& [model, number] : retired_versions_)
+    models_.at(model).at(number).is_release_outdated = number <= version_floor_;
   std::vector<MetaWrite> outdated_releases;
   LoadRecords(snapshot, kReleasedBlobPrefix, [&](const Json& record) {
     // The writes that were lost since may include a version with the same blobs.
@@ -562,12 +564,15 @@ void VersionCatalog::DeleteExpiredRecords() {
     writes.push_back({GetVersionKey(version.first, version.second)});
     const std::vector<Digest> digests = deleted.ListBlobs();
     deleted_blob_count += digests.size();
-    if (version.second <= version_floor_) {
+    const bool is_release_outdated =
+        models_.at(version.first).at(version.second).is_release_outdated;
+    if (version.second <= version_floor_ && !is_release_outdated) {
       blobs_.ReleaseRetainedBlobs(digests);
       writes.push_back(EncodeReleasedBlobs(version, digests, version_floor_));
     }
     manifest_errors_.erase(version);
     models_.at(version.first).erase(version.second);
+    if (is_release_outdated) blobs_.KeepRetainedBlobs(digests);
     return true;
   });
   CommitInBatches(store_, writes);

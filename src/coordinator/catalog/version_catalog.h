@@ -138,6 +138,8 @@ class VersionCatalog {
     bool has_summary = false;  // Releases before 0.4.0 stored none.
     ReleaseHandle reference;   // Null until the manifest is read.
     ReleaseHandle pair_reference;
+    // It may have been retired before a loss of writes, which included a version with its blobs.
+    bool is_release_outdated = false;
     ReleaseHandle deletion_suspension;  // Set if the stored shard list is damaged.
   };
 
