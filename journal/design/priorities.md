@@ -56,7 +56,7 @@ Three things made a suspension cost more than time:
 | The older job fails | A priority would destroy work |
 | **The older job inherits the priority** | A model's versions have the order of submission. The status names the job to cancel |
 
-A warm start from another model's newest version follows that model's earlier jobs likewise. [The converse](../bugs/operations/urgent-job-replaces-warm-start.md) holds until that job has started.
+A warm start from another model's newest version follows that model's earlier jobs likewise. The converse does not hold: a sweep that starts from the served model must not delay its night. It [reserves its version](../bugs/operations/urgent-job-replaces-warm-start.md) instead.
 
 ## Yielding
 

@@ -151,23 +151,26 @@ TEST(Priority, AnEarlierJobOfTheSameModelInheritsIt) {
       });
 }
 
-TEST(Priority, AQueuedJobIsNotPassedByOneThatReplacesItsWarmStart) {
+TEST(Priority, AQueuedJobKeepsItsWarmStartWhenAJobOfThatModelPassesIt) {
   ExpectScriptToPass(
       [](Script& script) {
         script.WaitForJob();
         script.SubmitJob(1);
         const Json queued = script.SubmitJob(2);
-        const Json urgent = script.SubmitJob(3);
-        EXPECT_THAT(urgent.value("waiting_reason", ""), HasSubstr("warm-starts from model m"));
-        EXPECT_EQ(WaitForFinalStatus(script, urgent).at("version"), 2);
-        EXPECT_EQ(WaitForFinalStatus(script, queued).at("warm_start").at("version"), 1);
+        EXPECT_EQ(WaitForFinalStatus(script, script.SubmitJob(3)).at("version"), 2);
+        EXPECT_EQ(script.SubmitJob(2).at("state"), "queued");
+        script.faults.CrashFor(script.cluster.GetLeaderName(), 1s);
+        const Json status = WaitForFinalStatus(script, queued);
+        EXPECT_EQ(status.at("state"), "committed");
+        EXPECT_EQ(status.at("warm_start").at("version"), 1);
       },
       [](Scenario& scenario) {
         scenario.jobs.front().request.model = "m";
-        AddScriptedJob(scenario, "other", 5);
+        AddScriptedJob(scenario, "other", 1);
         AddScriptedJob(scenario, "derived", 0).warm_start = {.model = "m"};
-        AddScriptedJob(scenario, "m", 1);
-      });
+        AddScriptedJob(scenario, "m", 2).keep_versions = 1;
+      },
+      /*seed_count=*/2);
 }
 
 // The second and third job start from the first one's version. The fourth retires that version.

@@ -6,8 +6,13 @@
 
 **Cause.** [The design](../../design/priorities.md) ordered a job after the earlier writers of its source, but not a writer after the earlier readers. The manual promised both.
 
-**Fix.** Both are conflicts, so the earlier job inherits the priority. The conflict ends once the job has a version, since that is pinned: a running job is still suspended.
+| Option | Result |
+|---|---|
+| The earlier job inherits the priority, as the manual said | Tried. A second tester showed that one queued trial made the nightly job wait for a whole sweep and miss its deadline, and that a trial which waits for dead workers blocked it |
+| The earlier job reserves the newest version just before a later job replaces it | Chosen |
 
-**Cost.** A night waits for queued jobs that start from its model's newest version. `--warm-start MODEL@VERSION` avoids that.
+**Fix.** The queued job gets the version, and so the bits, that the order of submission gives it, and the urgent job waits for nothing.
 
-**Tests.** `Priority.AQueuedJobIsNotPassedByOneThatReplacesItsWarmStart`, and `JobOrderTest.AJobFollowsAnEarlierOneThatWarmStartsFromItsModel`, which replaces the test of the opposite order.
+**Cost.** Retention keeps that version until the queued job ends, and the job no longer follows a later rollback.
+
+**Test.** `Priority.AQueuedJobKeepsItsWarmStartWhenAJobOfThatModelPassesIt`.

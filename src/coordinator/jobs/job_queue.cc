@@ -216,18 +216,32 @@ DatasetCopyCounts JobQueue::ListSuspendedDatasets() const {
 JobQueue::Job& JobQueue::AddJob(QueuedJob record) {
   Job& job = queue_[record.sequence];
   job = {std::move(record)};
-  scheduler_.AddJob({.id = job.id, .priority = job.request.priority, .model = job.request.model});
-  UpdateSources(job);
+  job.version_pins = sources_.PinVersions(job);
+  const JobRequest& request = job.request;
+  const bool follows_source = request.warm_start && !job.has_reserved_warm_start;
+  scheduler_.AddJob({.id = job.id,
+                     .priority = request.priority,
+                     .model = request.model,
+                     .source_model = follows_source ? request.warm_start->model : ""});
   return job;
 }
 
-// A warm start is protected by the order of the jobs until its version is decided, and then by a
-// pin.
-void JobQueue::UpdateSources(Job& job) {
-  job.version_pins = sources_.PinVersions(job);
-  const auto& source = job.request.warm_start;
-  const bool is_undecided = source && !job.has_reserved_warm_start && !job.is_started;
-  scheduler_.SetSourceModel(job.id, is_undecided ? source->model : "");
+// Before `writer` commits a version, the earlier jobs that it has passed reserve the newest one,
+// from which they would have started in the order of submission.
+void JobQueue::ReserveWarmStarts(const Job& writer) {
+  const ModelVersion* newest = versions_.FindNewest(writer.request.model);
+  std::vector<MetaWrite> writes;
+  for (Job& job : std::views::values(queue_)) {
+    if (newest == nullptr || &job == &writer) break;
+    auto& source = job.request.warm_start;
+    if (!source || source->model != newest->model || source->version) continue;
+    source->version = newest->number;
+    job.has_reserved_warm_start = true;
+    job.has_selected_warm_start = false;
+    job.version_pins = sources_.PinVersions(job);
+    writes.push_back(job.Encode());
+  }
+  CommitInBatches(context_.store, writes);
 }
 
 void JobQueue::KeepSuspendedState(Job& job, RunState state) const {
@@ -358,7 +372,7 @@ void JobQueue::StartNextJob() {
     return FailJob(job, error.what());
   }
   job.is_suspended = false;
-  UpdateSources(job);
+  job.version_pins = sources_.PinVersions(job);
   running_job_ = &job;
   scheduler_.GrantWorkers(job.id);
   const std::string stored_state = job.suspended_state ? EncodeRunState(*job.suspended_state) : "";
@@ -430,7 +444,7 @@ void JobQueue::SuspendJob(const RunState& state) {
   MetaWrite run_write{GetRunKey(job.id)};
   if (has_yielded && !HasTrained(state) && !job.ListSourceVersions().empty()) {
     JobSources::UndoSelection(job);
-    UpdateSources(job);
+    job.version_pins = sources_.PinVersions(job);
   } else {
     job.is_suspended = true;
     KeepSuspendedState(job, state);
@@ -495,6 +509,7 @@ void JobQueue::StoreModel(const JobRunResult& result, JobStatus status) {
     return FinishJob(job, status, std::move(writes),
                      {{"state", "available"}, {"digest", metadata.digest}});
   }
+  ReserveWarmStarts(job);
   const ModelVersion& version =
       versions_.AddVersion(std::move(candidate.version), candidate.keep_versions, writes);
   if (candidate.publication) transfers_.AddJobPublication(version, *candidate.publication, writes);

@@ -81,7 +81,7 @@ class JobQueue {
   };
 
   Job& AddJob(QueuedJob record);
-  void UpdateSources(Job& job);
+  void ReserveWarmStarts(const Job& writer);
   void KeepSuspendedState(Job& job, RunState state) const;
   const Job* FindUnfinished(const std::string& job_id) const;
   std::optional<std::string> FindRepeatedRequest(const QueuedJob& job) const;

@@ -36,8 +36,8 @@ struct QueuedJob {
   Json baseline;
   // The request names no version for the warm start, and the start has selected the newest.
   bool has_selected_warm_start = false;
-  // The request names a version that existed at its submission. It is kept from then on, since a
-  // job of higher priority may apply retention first.
+  // The request names a version that existed at its submission, or that a later job was about to
+  // replace as the newest. It is kept from then on, since that job may apply retention first.
   bool has_reserved_warm_start = false;
   std::string load_error;  // Why a stored job cannot continue.
 };

@@ -10,7 +10,7 @@ namespace dsgd {
 struct ScheduledJob {
   // Whether this job must start after the end of `earlier`, which was submitted before it.
   bool DependsOn(const ScheduledJob& earlier) const {
-    return earlier.model == model || earlier.model == source_model || earlier.source_model == model;
+    return earlier.model == model || earlier.model == source_model;
   }
 
   std::string id;

@@ -12,11 +12,6 @@ void Scheduler::AddJob(ScheduledJob job) {
   UpdateOrder();
 }
 
-void Scheduler::SetSourceModel(const std::string& job_id, std::string source_model) {
-  GetMutableEntry(job_id).job.source_model = std::move(source_model);
-  UpdateOrder();
-}
-
 void Scheduler::RemoveJob(const std::string& job_id) {
   if (job_id == running_job_id_) running_job_id_.clear();
   std::erase_if(entries_, [&](const Entry& entry) { return entry.job.id == job_id; });
@@ -91,11 +86,8 @@ std::string Scheduler::DescribeDelay(const std::string& job_id) const {
         (earlier.job.priority >= entry.job.priority && !earlier.outage)) {
       continue;
     }
-    const bool is_reader =
-        earlier.job.model != entry.job.model && earlier.job.source_model == entry.job.model;
-    return fmt::format("it follows {}, which was submitted earlier and {} model {}", earlier.job.id,
-                       is_reader ? "warm-starts from" : "commits",
-                       is_reader ? earlier.job.source_model : earlier.job.model);
+    return fmt::format("it follows {}, which was submitted earlier and commits model {}",
+                       earlier.job.id, earlier.job.model);
   }
   return "";
 }
@@ -127,8 +119,8 @@ void Scheduler::NotifyTransferEnd() const {
   if (const auto run = run_.lock()) run->on_transfer_end();
 }
 
-Scheduler::Entry& Scheduler::GetMutableEntry(const std::string& job_id) {
-  return entries_.at(&GetEntry(job_id) - entries_.data());
+Scheduler::Entry& Scheduler::GetRunningEntry() {
+  return entries_.at(&GetEntry(running_job_id_) - entries_.data());
 }
 
 const Scheduler::Entry& Scheduler::GetEntry(const std::string& job_id) const {

@@ -46,7 +46,6 @@ class Scheduler {
 
   // Call it in order of submission.
   void AddJob(ScheduledJob job);
-  void SetSourceModel(const std::string& job_id, std::string source_model);
   void RemoveJob(const std::string& job_id);
 
   // Returns the job that should start or resume now, if there is one.
@@ -96,8 +95,7 @@ class Scheduler {
     std::function<void()> on_transfer_end;
   };
 
-  Entry& GetMutableEntry(const std::string& job_id);
-  Entry& GetRunningEntry() { return GetMutableEntry(running_job_id_); }
+  Entry& GetRunningEntry();
   const Entry& GetEntry(const std::string& job_id) const;
   std::set<uint64_t> ListWorkerIncarnations() const;
   bool IsYieldDue(const Entry& entry) const;

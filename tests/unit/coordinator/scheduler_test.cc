@@ -28,15 +28,9 @@ TEST(JobOrderTest, APriorityIsInheritedAlongModelsAndWarmStarts) {
       ElementsAre("2", "3", "4", "1", "5"));
 }
 
-TEST(JobOrderTest, AJobFollowsAnEarlierOneThatWarmStartsFromItsModel) {
-  EXPECT_THAT(ListOrderedIds({{"other", 0, "c"}, {"sweep", 0, "b", "a"}, {"night", 1, "a", "a"}}),
-              ElementsAre("sweep", "night", "other"));
-  EXPECT_THAT(ListOrderedIds({{"sweep", 0, "b", "a", /*is_blocked=*/true}, {"night", 1, "a"}}),
-              ElementsAre("sweep", "night"));
-}
-
-TEST(JobOrderTest, AJobPassesOneThatWarmStartsFromTheSameModel) {
-  EXPECT_THAT(ListOrderedIds({{"1", 0, "b", "a"}, {"2", 1, "c", "a"}}), ElementsAre("2", "1"));
+TEST(JobOrderTest, AJobPassesOneThatOnlyReadsItsModel) {
+  EXPECT_THAT(ListOrderedIds({{"sweep", 0, "b", "a"}, {"night", 1, "a", "a"}}),
+              ElementsAre("night", "sweep"));
 }
 
 TEST(JobOrderTest, ABlockedJobBlocksThoseThatDependOnIt) {
