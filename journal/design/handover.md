@@ -8,12 +8,13 @@ notice lost versions. A worker with an empty disk was also ready at once: ten re
 A worker with a notice sets `is_leaving` in its heartbeats. It is then draining for that session only, so nothing is stored and a restart returns it to
 service. Its copies do not count toward a commit. The repair and the placement planner choose the targets, in stages:
 
-1. A first staying copy of each version's shards, newest version first. No other copy starts meanwhile, unless a target has stalled.
-2. Second copies of those, newest version first, and first copies of checkpoints. During both stages a job starts no attempt, pass, slot move or segment copy.
+1. A first staying copy of each version's shards, newest version first, and then of checkpoints.
+2. Second copies of versions, newest first, between nodes that have no first copy to send or receive. During both stages no other copy starts, and a job starts no attempt, pass or slot move,
+   unless a target has stalled.
 3. Third copies, and the segments, which can be recomputed. Those get their second replicas after all have a first, and so on.
 
 The leader lets the worker exit once none of its data has both fewer than three staying copies and a target, and an empty transaction has committed.
-The worker has no timeout by default, since it cannot know how long its machine will last.
+The worker has no timeout by default, since it cannot know how long its machine will last. It gives up after 25 s without a leader.
 Ingest slots and stored segments are not handed over, since the input gives them again.
 
 | Option | Why not |
@@ -22,7 +23,7 @@ Ingest slots and stored segments are not handed over, since the input gives them
 | Two staying copies | Release 0.6.0. A restart copied nothing, but one planned exit and two crashes lost a version |
 | The newest version's second copies before older versions' first ones | It accepts a certain loss to avoid a possible one |
 | Only workers as recipients | The repair already uses meta nodes below three workers, which saves small versions when all workers leave |
-| Exit when the lease ends | An election that takes over 3 s would end every handover. The worker gives up only if all meta nodes refuse connections |
+| Exit when the lease ends | An election that takes over 3 s would end every handover |
 | A priority in each target's queue, without stages | Built first. Second copies shared the links with the last first ones, and 4 of 63 blobs were lost in the last row below |
 | Exit on the leader's state in memory | Built first. In 1 of 800 seeds a worker left with a checkpoint's second copy while the job's end was still uncommitted |
 
@@ -35,7 +36,23 @@ before its predecessor's death is known. Meta nodes wait only while they hold sh
 
 ## The cost of a restart
 
-A worker cannot tell a restart from a removal, so it copies all its shards before it exits, and the surplus is deleted after its return.
+A worker cannot tell a restart from a removal, so it copies all its shards before it exits, and its old copies are deleted as surplus after its return.
+With six workers on loopback and 73 to 98 MB each, on four CPUs of a loaded machine, three exits took 0.27 to 0.46 s, against 0.24 to 0.29 s in 0.6.0. By calculation, each 6.6 GB version of the
+largest jobs adds 44 s at 150 MB/s if the worker sent all of it; the two other holders send two thirds. During a job, with links of 4 Mbit/s, a worker was ready 110 s after its restart.
+
+## Half of 64 workers
+
+`LargeHandoverTest` simulates two versions of 137 GB in 2,112 shards each, with uplinks of 150 MB/s and unlimited downlinks. The rows with three figures are three seeds.
+
+| Schedule | The newest version's shards with one staying copy after 30 s |
+|---|---|
+| No second copy before the last first one | 704, 737, 962 |
+| Second copies between nodes without first ones | 340, 458, 438 |
+| The same, with 256 MiB instead of 128 in flight per target (chosen; another draw of workers) | 97, and none after 45 s |
+| 256 MiB, and second copies beside a target's last first ones | 96, 137, 163; not chosen, since the simulation omits the downlink that they would share |
+| 512 MiB | 59, 420, 196, and first copies end later |
+
+So two copies within 30 s remain out of reach. A target's replications queue behind the few holders of a run of leaving workers. The leader would have to assign each copy to a sender with a free link.
 
 ## Measurements
 

@@ -43,7 +43,9 @@ void BlobLocations::ApplyReport(const NodeRecord& node, const proto::blob::Repor
 void BlobLocations::SendLocation(const NodeRecord& node, const Digest& digest) {
   proto::blob::Location* location = orders_.GetPendingOrders(node.identity.name).add_locations();
   EncodeBlobKey(digest, location->mutable_key());
-  for (const NodeRecord* holder : ListHolders(digest)) {
+  NodeList holders = ListHolders(digest);
+  repair_.ExcludeFirstCopySenders(holders);
+  for (const NodeRecord* holder : holders) {
     proto::blob::Source* source = location->add_sources();
     source->set_address(holder->identity.address);
     source->set_incarnation(holder->identity.incarnation);

@@ -12,6 +12,8 @@ namespace {
 // Per target node. A replication starts while both are below their limit.
 constexpr size_t kMaxActiveReplications = 32;
 constexpr uint64_t kMaxActiveBytes = 128 << 20;
+// Few holders have the first copies to send, so a target needs further sources to fill its link.
+constexpr uint64_t kMaxActiveHandoverBytes = 256 << 20;
 // A blob of this size keeps one connection busy.
 constexpr uint64_t kFullReplicationBytes = 1 << 20;
 
@@ -75,6 +77,7 @@ void BlobOrders::RemoveReplication(const std::string& node, const Digest& digest
   if (const auto active = target.active_sizes.extract(digest)) {
     target.active_bytes -= active.mapped();
     EndBackgroundReplication(node, digest);
+    target.active_first_copies.erase(digest);
     target.received_bytes.erase(digest);
     target.advanced_digests.erase(digest);
     target.last_progress = loop_.GetTime();
@@ -152,8 +155,9 @@ BlobOrders::Target& BlobOrders::ScheduleFlush(const std::string& node) {
 }
 
 void BlobOrders::StartReplications(const std::string& node, Target& target) {
+  const bool is_handover_urgent = max_level_ == ReplicationPriority::kSecondCopy;
   const uint64_t max_bytes =
-      std::min(kMaxActiveBytes,
+      std::min(is_handover_urgent ? kMaxActiveHandoverBytes : kMaxActiveBytes,
                GetBlobTransferBudget(membership_.GetNodes().at(node).identity.memory_limit_bytes));
   if (target.active_sizes.empty()) target.last_progress = loop_.GetTime();
   while (!target.queue.empty() && target.active_sizes.size() < kMaxActiveReplications &&
@@ -161,7 +165,11 @@ void BlobOrders::StartReplications(const std::string& node, Target& target) {
     const uint64_t next_bytes = target.queued.at(std::get<Digest>(*target.queue.begin())).size;
     if (target.active_bytes + next_bytes > target.room_bytes) break;
     const auto& [level, position, digest] = *target.queue.begin();
-    if (level > max_level_) return;
+    if (level == ReplicationPriority::kFirstCopy) {
+      target.active_first_copies.insert(digest);
+    } else if (level > max_level_ || (is_handover_urgent && !target.active_first_copies.empty())) {
+      return;
+    }
     if (level == ReplicationPriority::kBackground) {
       if (static_cast<double>(background_bytes_) >= max_background_bytes_) {
         throttled_nodes_.insert(node);

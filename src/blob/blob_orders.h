@@ -82,6 +82,7 @@ class BlobOrders {
     std::set<QueueKey> queue;  // The keys of `queued`.
     std::map<Digest, QueuedReplication> queued;
     std::map<Digest, uint64_t> active_sizes;
+    std::set<Digest> active_first_copies;  // No replication of a later level starts beside them.
     uint64_t active_bytes = 0;
     uint64_t room_bytes = UINT64_MAX;
     std::map<Digest, uint64_t> received_bytes;  // The maximum that an active replication reported.

@@ -129,12 +129,24 @@ bool BlobRepair::IsHandingOver(const std::string& node_name) const {
                              [&](const Digest& digest) { return digests.contains(digest); });
 }
 
-// A target may have stalled because the leaving holders are cut off, and nothing waits for those.
-ReplicationPriority::Level BlobRepair::GetMaxLevel() const {
-  if (!stalled_nodes_.empty()) return ReplicationPriority::kBackground;
-  if (!first_copy_shards_.empty()) return ReplicationPriority::kFirstCopy;
-  return second_copy_shards_.empty() ? ReplicationPriority::kBackground
-                                     : ReplicationPriority::kSecondCopy;
+void BlobRepair::ExcludeFirstCopySenders(NodeList& holders) const {
+  const auto is_staying = [](const NodeRecord* node) {
+    return !node->is_leaving && node->fault.empty();
+  };
+  if (!HasUrgentHandover() || std::ranges::none_of(holders, is_staying)) return;
+  std::erase_if(holders, [this](const NodeRecord* node) {
+    return node->is_leaving && first_copy_counts_.contains(node);
+  });
+}
+
+void BlobRepair::SetFirstCopyHolders(const Digest& digest, NodeList holders) {
+  if (const auto previous = first_copy_holders_.extract(digest)) {
+    for (const NodeRecord* node : previous.mapped()) {
+      if (--first_copy_counts_.at(node) == 0) first_copy_counts_.erase(node);
+    }
+  }
+  for (const NodeRecord* node : holders) ++first_copy_counts_[node];
+  if (!holders.empty()) first_copy_holders_.emplace(digest, std::move(holders));
 }
 
 size_t BlobRepair::CountToleratedFailures() const {
@@ -261,9 +273,11 @@ void BlobRepair::RecordPendingWork(const Digest& digest, BlobEntry& blob) {
   const ReplicationPriority::Level level = is_handed_over && blob.version_reference_count > 0
                                                ? GetPriority(blob).level
                                                : ReplicationPriority::kRoutine;
-  SetMembership(first_copy_shards_, digest, level == ReplicationPriority::kFirstCopy);
+  SetFirstCopyHolders(digest,
+                      level == ReplicationPriority::kFirstCopy ? blob.ListHolders() : NodeList());
   SetMembership(second_copy_shards_, digest, level == ReplicationPriority::kSecondCopy);
-  orders_.SetMaxLevel(GetMaxLevel());
+  orders_.SetMaxLevel(HasUrgentHandover() ? ReplicationPriority::kSecondCopy
+                                          : ReplicationPriority::kBackground);
   const auto is_readable = [](const ReportedCopy& copy) {
     return copy.node->fault.empty() || HasFullDisk(copy.node);
   };

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <set>
 
 #include "base/event_loop.h"
@@ -41,7 +42,11 @@ class BlobRepair {
   // Whether the leaving node holds a blob that lacks copies on staying nodes, and has a target.
   bool IsHandingOver(const std::string& node_name) const;
   // As BlobDirectory::HasUrgentHandover.
-  bool HasUrgentHandover() const { return GetMaxLevel() <= ReplicationPriority::kSecondCopy; }
+  bool HasUrgentHandover() const {
+    return (!first_copy_holders_.empty() || !second_copy_shards_.empty()) && stalled_nodes_.empty();
+  }
+  // Removes from `holders` those that have first copies to send, if the blob has another source.
+  void ExcludeFirstCopySenders(NodeList& holders) const;
   // As BlobDirectory::CountToleratedFailures.
   size_t CountToleratedFailures() const;
 
@@ -74,8 +79,7 @@ class BlobRepair {
   void OrderReplications(const Digest& digest, BlobEntry& blob);
   bool AddTargets(BlobEntry& blob, BlobPlacement& placement, const NodeList& ignored_targets);
   void RecordPendingWork(const Digest& digest, BlobEntry& blob);
-  // Returns the last level whose replications may start.
-  ReplicationPriority::Level GetMaxLevel() const;
+  void SetFirstCopyHolders(const Digest& digest, NodeList holders);
   bool IsLeadingTarget(const NodeRecord& node, const Digest& digest);
   void CancelReplicationsTo(const NodeRecord& node, const std::set<Digest>& advanced_digests);
 
@@ -105,10 +109,11 @@ class BlobRepair {
   DigestSet blobs_without_target_;  // They wait for a node to become eligible.
   DigestSet handover_blobs_;
   // Those of them that belong to versions, by the copy that they are getting.
-  DigestSet first_copy_shards_;
+  std::map<Digest, NodeList> first_copy_holders_;
   DigestSet second_copy_shards_;
-  std::array<size_t, kBlobCopyCount> shard_counts_{};  // By a positive lost_tolerance_count.
-  size_t repairing_count_ = 0;                         // Of BlobEntry::is_being_repaired.
+  std::map<const NodeRecord*, size_t> first_copy_counts_;  // By holder; all are positive.
+  std::array<size_t, kBlobCopyCount> shard_counts_{};      // By a positive lost_tolerance_count.
+  size_t repairing_count_ = 0;                             // Of BlobEntry::is_being_repaired.
 };
 
 }  // namespace dsgd

@@ -10,7 +10,7 @@
 namespace dsgd {
 
 // Tells the coordinator that this worker is leaving. Calls `exit_process` from the loop once the
-// worker is no longer needed, no coordinator can exist, or `grace_period`, if set, has passed.
+// worker is no longer needed, no coordinator answers, or `grace_period`, if set, has passed.
 // `link` must outlive the callbacks of `loop`.
 void StartDeparture(EventLoop& loop, CoordinatorLink& link, std::optional<Duration> grace_period,
                     std::function<void()> exit_process);

@@ -6,6 +6,7 @@
 
 #include "simulation/parallel_simulations.h"
 #include "simulation/simulation.h"
+#include "worker/departure.h"
 
 namespace dsgd {
 namespace {
@@ -174,6 +175,28 @@ TEST(Handover, ALeaderThatCannotCommitLetsNoWorkerExit) {
     script.cluster.EndTerm({});
     WaitForHandovers(script, {"worker-0"});
   });
+}
+
+TEST(Handover, OnlyTheAbsenceOfALeaderEndsAHandoverWithoutATimeout) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForJob();
+        for (const std::string& name : script.cluster.worker_names)
+          script.cluster.links.blob_send_rates[name] = 1;
+        for (const std::string& name : script.cluster.meta_names)
+          script.cluster.links.blob_send_rates[name] = 1;
+        SimulatedCluster::Process& process = *script.cluster.FindProcess("worker-0");
+        const auto has_exited = std::make_shared<bool>();
+        StartDeparture(process.loop, process.link, std::nullopt, [=] { *has_exited = true; });
+        script.RunFor(60s);
+        EXPECT_FALSE(*has_exited);
+        script.faults.CutOffFor({"worker-0"}, script.cluster.meta_names, 40s);
+        script.RunFor(35s);
+        EXPECT_TRUE(*has_exited);
+        script.cluster.links.blob_send_rates.clear();
+        script.faults.CrashFor("worker-0", 1s);
+      },
+      {}, /*seed_count=*/2);
 }
 
 TEST(Handover, OneWorkerLeavesThreeCopiesBehind) {

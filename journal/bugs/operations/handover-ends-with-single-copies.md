@@ -10,8 +10,10 @@ priority. The shards of a version that a job also read got all their copies at o
 attempt, pass, slot move or segment copy. `tolerated_failure_count` is the fewest staying copies of a shard or a segment, minus one.
 Every `node.json` of format 2 states the old default, so 25 in such a file is read as no limit.
 
-**Cost.** A restart [copies the worker's shards and segments](../../design/handover.md#the-cost-of-a-restart). Without a leader, a worker waits for its supervisor's SIGKILL.
+**Cost.** A restart [copies the worker's shards and segments](../../design/handover.md#the-cost-of-a-restart). The first version also waited for a leader without a limit, and a tester found that a shutdown then hung; it now exits after 25 s without one.
 A pass or an ingest that is running continues beside the handover: pausing it would look like a broken link to the detectors.
+
+**Scripts.** The tester's slow links need most of an hour now, and the workers stayed up for the 12 minutes that were watched. At five times that rate they exited after 272 s with the version intact, where 0.6.0 lost it.
 
 **Tests.** `tests/unit/coordinator/handover_order_test.cc`, `tests/simulation/handover_test.cc` and `tests/cluster/test_handover.py`. `OneWorkerLeavesThreeCopiesBehind` replaces the test that a restart
 copies nothing. The job of `HalfOfTheWorkersHandOverSegmentsAndACheckpoint` has 80 epochs instead of 60, since in one seed it ended before the third stage did.

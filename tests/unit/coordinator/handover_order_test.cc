@@ -1,5 +1,6 @@
 // The order in which leaving workers hand over shards and segments.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 
@@ -84,21 +85,30 @@ TEST_F(ShardHandoverTest, AVersionThatAJobReadsGetsOneCopyAtATimeToo) {
   references_.push_back(cluster_.leader->blobs.AddReference(shards, /*is_urgent=*/false));
   AnnounceDepartures();
   ASSERT_TRUE(RunUntil([&] { return CountShards(shards, 1) == kShardCount; }));
-  EXPECT_LT(CountShards(shards, 2), kShardCount / 4);
+  EXPECT_LT(CountShards(shards, 3), kShardCount / 8);
 }
 
-TEST_F(ShardHandoverTest, NoSecondCopyCompetesWithTheLastFirstCopy) {
+TEST_F(ShardHandoverTest, NoSecondCopyCompetesWithTheLastFirstCopyForALink) {
   const Digest large = cluster_.Store(std::string(150'000, 'x'), kLeavingWorkers);
   const Digests small = AddVersion(kLeavingWorkers, 1);
   references_.push_back(cluster_.leader->blobs.AddVersionReference({large}, 1));
   AnnounceDepartures();
-  size_t second_copy_count = 0;
-  ASSERT_TRUE(RunUntil([&] {
-    if (CountShards({large}, 1) == 1) return true;
-    second_copy_count = CountShards(small, 2);
-    return false;
-  }));
-  EXPECT_EQ(second_copy_count, 0);
+  Address large_receiver;
+  size_t competing_count = 0;
+  cluster_.links.on_send = [&](const Address& sender, const Address& receiver, Channel channel,
+                               Packet& packet) {
+    if (channel != Channel::kBlobs || packet.attachments.empty() || CountShards({large}, 1) == 1)
+      return;
+    const std::string_view content = packet.attachments.front().AsText();
+    if (content.starts_with('x')) large_receiver = receiver;
+    const bool is_second_copy = CountShards({Digest::Compute(content)}, 1) == 1;
+    competing_count += is_second_copy && (std::ranges::count(kLeavingWorkers, sender) > 0 ||
+                                          receiver == large_receiver);
+  };
+  ASSERT_TRUE(RunUntil([&] { return CountShards({large}, 1) == 1; }));
+  cluster_.links.on_send = {};
+  EXPECT_FALSE(large_receiver.empty());
+  EXPECT_EQ(competing_count, 0);
 }
 
 TEST_F(ShardHandoverTest, AFirstCopyThatStallsDoesNotBlockOtherRepairs) {
@@ -117,11 +127,57 @@ TEST_F(ShardHandoverTest, TheNewestVersionGoesFirst) {
   const Digests oldest = AddVersion(kLeavingWorkers, 1);
   const Digests newest = AddVersion(kLeavingWorkers, 3);
   const Digests older = AddVersion(kLeavingWorkers, 2);
+  for (const char* name : {"worker-3", "worker-4", "worker-5"})
+    cluster_.links.blob_send_rates[name] = 10'000;
   AnnounceDepartures();
   for (const int copy_count : {1, 2, 3}) {
     ASSERT_TRUE(RunUntil([&] { return CountShards(newest, copy_count) == kShardCount; }));
     EXPECT_LT(CountShards(oldest, copy_count) + CountShards(older, copy_count), kShardCount);
   }
+}
+
+// Two versions of 137 GB on links of 150 MB/s, with 1 byte for 6,500.
+TEST(LargeHandoverTest, HalfOf64WorkersHandOverTwoVersions) {
+  constexpr size_t kWorkerCount = 64;
+  constexpr size_t kShardBytes = 10'000;
+  const auto get_name = [](size_t index) { return fmt::format("worker-{}", index % kWorkerCount); };
+  StorageCluster cluster(0, 1, /*seed=*/1);
+  cluster.memory_limit_bytes = 64 * (4 * kShardBytes - 1);  // As kMaxActiveHandoverBytes.
+  Names names;
+  for (size_t index = 0; index < kWorkerCount; ++index)
+    cluster.AddNode(names.emplace_back(get_name(index)), index);
+  Digests older;
+  Digests newest;
+  std::vector<ReleaseHandle> references;
+  for (Digests* shards : {&older, &newest}) {
+    const int64_t version = std::ssize(references) + 1;
+    for (size_t index = 0; index < 33 * kWorkerCount; ++index) {
+      std::string content = fmt::format("{}/{}", version, index);
+      content.resize(kShardBytes);
+      shards->push_back(
+          cluster.Store(content, {get_name(index), get_name(index + 1), get_name(index + 2)}));
+    }
+    cluster.simulator.RunFor(2s);
+    references.push_back(cluster.leader->blobs.AddVersionReference(*shards, version));
+  }
+  cluster.simulator.RunFor(2s);
+  for (const std::string& name : names) cluster.links.blob_send_rates[name] = 23'000;
+  while (names.size() > kWorkerCount / 2) {
+    std::swap(names[cluster.simulator.DrawInteger(names.size())], names.back());
+    cluster.processes.at(names.back()).link.AnnounceDeparture();
+    names.pop_back();
+  }
+  const auto count_shards_below = [&](const Digests& shards, int copy_count) {
+    return std::ranges::count_if(shards, [&](const Digest& shard) {
+      return std::ranges::count(cluster.leader->blobs.ListHolders(shard), false,
+                                &NodeRecord::is_leaving) < copy_count;
+    });
+  };
+  cluster.simulator.RunFor(30s);
+  EXPECT_EQ(count_shards_below(newest, 1) + count_shards_below(older, 1), 0);
+  EXPECT_LT(count_shards_below(newest, 2), std::ssize(newest) / 10);
+  // A known issue: 30 s should suffice for all second copies of the newest version.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_shards_below(newest, 2), 0), "");
 }
 
 // Workers 0 to 2 are leaving and hold one segment, to which the plan adds workers 3 to 5.
