@@ -15,7 +15,7 @@ No node of a job has all ids, and the type of the column is known only after the
 `ExcludedIds` keeps the hashes of both, and compares UUIDs and hashes in one spelling, so that a clean list of them takes no more memory. It reads the list again to name the line.
 A publication passes the list's content to its tasks as a blob, so all see one version.
 
-Three things are refused without a match: text that is not UTF-8, an exponent or an open quote, and text in a column of integers. A first line without a digit may be a header.
+Three things are refused without a match: text that is not UTF-8, an exponent or a quoted line break, and text in a column of integers. A first line without a digit may be a header.
 
 The `variants` of a list left one silent miss: text in another Unicode normal form, which is another id in the log too.
 

@@ -137,9 +137,9 @@ class EntryParser {
   void ParseEntry(ListEntry& entry) {
     line_.assign(entry.text).push_back('\n');
     const CsvRow row = tokenizer_.ParseRow(line_);
-    if (row.status == CsvRowStatus::kUnclosedQuote)
+    if (row.status == CsvRowStatus::kUnclosedQuote && IsClosedOnLaterLine(entry.text))
       list_.RefuseEntry(entry,
-                        "has a quote that is not closed; give such ids in a file named *.ids.json");
+                        "starts an id with a line break; give it in a file named *.ids.json");
     const CsvField field = IsOneField(row) ? row.fields[0] : CsvField{entry.text};
     CsvIdParser parser(/*is_numeric=*/!list_.has_literal_ids);
     if (parser.DetectRoundedFloat(field)) {
@@ -172,6 +172,13 @@ class EntryParser {
  private:
   bool IsOneField(const CsvRow& row) const {
     return row.status == CsvRowStatus::kValid && row.text == line_;
+  }
+
+  // `text` is a part of the list's content.
+  bool IsClosedOnLaterLine(std::string_view text) {
+    const std::string lines =
+        list_.content.substr(text.data() - list_.content.data(), kMaxIdBytes) + '\n';
+    return backslash_tokenizer_.ParseRow(lines).status == CsvRowStatus::kValid;
   }
 
   std::string RemoveFraction(std::string_view text) const {

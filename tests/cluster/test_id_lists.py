@@ -17,7 +17,7 @@ UUID = str(uuid.UUID(int=0xABCDEF << 90))
 UPPER_CASE_UUID = str(uuid.UUID(int=0xFEDCBA << 90)).upper()
 # Each is both a user and an item.
 IDS = ["id-1", "id-2", "zoë", "3", "4", "4.0", UUID, UPPER_CASE_UUID, "auth0|17", 'dj "shadow"']
-IDS += ["Heroes", '"Heroes"', "Help ", "Help", "NA", "-5", "Earth, Wind & Fire"]
+IDS += ["Heroes", '"Heroes"', "Help ", "Help", "NA", "-5", '"Open', "Earth, Wind & Fire"]
 JOB = ["--objective=plays", "--rank=2", "--epochs=1"]
 
 
@@ -54,8 +54,9 @@ def list_commands(directory, path):
         ("ids", 'id\r\n id-1 \r\n\r\n3.0\r\n"zoë"\r\nNA\r\nno such id', {"id-1", "3", "zoë", "NA"}),
         ("ids", "auth0|17\nEarth, Wind & Fire\nauth0|18\n", {"auth0|17", "Earth, Wind & Fire"}),
         ("a.ids.json", json.dumps(["4.0", '"Heroes"', "Help "]), {"4.0", '"Heroes"', "Help "}),
+        ("ids", '"Open\n', {'"Open'}),
     ],
-    ids=["fields", "separators", "json"],
+    ids=["fields", "separators", "json", "open-quote"],
 )
 def test_an_entry_excludes_one_id(directory, cluster, tmp_path, name, content, expected_ids):
     (tmp_path / name).write_bytes(content.encode())
@@ -87,7 +88,8 @@ MISREAD_LINES = {
     "lower-case": (UPPER_CASE_UUID.lower().encode(), f'may mean the id "{UPPER_CASE_UUID}"'),
     "no-hyphens": (UUID.replace("-", "").encode(), f'may mean the id "{UUID}"'),
     "exponent": (b"1.3000013E7", "is a float that may have lost digits"),
-    "open-quote": (b'"id-1', "has a quote that is not closed"),
+    "open-quote": (b'"id-1', 'may mean the id "id-1"'),
+    "line-break": (b'"two\nlines"', "starts an id with a line break"),
     "latin-1": ("zoë".encode("latin-1"), "is not UTF-8 text"),
     "gzip": (gzip.compress(b"id-1\n", mtime=0), "neither compressed nor as Parquet"),
 }

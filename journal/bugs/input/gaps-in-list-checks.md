@@ -12,7 +12,7 @@
 | A refresh with only integer users refused the model's list | The events decided the type | The model's text ids count |
 | A README, or `premium+` beside `premium`, was refused | Any sentence could be a header, and all punctuation was spelling | Only a first line with separators; only spaces, quotes, `.`, `_` and `-` |
 
-**Not changed.** A publication reads its list with standard quoting, since a version does not record `--quoting`. It refuses an id that starts with an open quote, and names `*.ids.json`.
+A publication reads its list with standard quoting, since a version does not record `--quoting`, and so refused the id `"Heroes`. A quote that no later line closes is now text.
 
 **Cost.** A list of 64-bit hashes takes half as much memory again. The first repetition of a model's first job with excluded users does not skip ingest.
 
