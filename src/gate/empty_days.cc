@@ -93,7 +93,7 @@ std::optional<RowTime> FindFirstNormalDay(const DayCounts& days) {
 }
 
 double ComputeHeldOutActivity(const DayCounts& days, const TimeWindow& window) {
-  const CountsByDayStart counts = ParseDayCounts(days);
+  CountsByDayStart counts = ParseDayCounts(days);
   double row_count = 0;
   double day_count = 0;
   for (const auto [start, count] : counts) {
@@ -104,18 +104,23 @@ double ComputeHeldOutActivity(const DayCounts& days, const TimeWindow& window) {
     row_count += has_earlier_day ? std::min(count, counts.at(earlier_start)) : count;
     ++day_count;
   }
-  if (day_count == 0 || window.until == INT64_MAX) return 1;
-  return std::min(1.0, row_count / day_count / GetTypicalDayCount(counts));
+  std::erase_if(counts, [&](const auto& day) {
+    return window.IsValidation(day.first) ||
+           !window.IsValidation(day.first + kWeekdayCount * kMicrosecondsPerDay);
+  });
+  if (day_count == 0 || counts.empty() || window.until == INT64_MAX) return 1;
+  return row_count / day_count / GetTypicalDayCount(counts);
 }
 
 std::set<RowTime> ListCompleteRecentDays(const DayCounts& current, const DayCounts& previous,
-                                         const TimeWindow& window) {
+                                         const TimeWindow& window, size_t max_count) {
   const CountsByDayStart counts = ParseDayCounts(current);
   CountsByDayStart previous_counts = ParseDayCounts(previous);
   std::erase_if(previous_counts, [&](const auto& day) { return !window.ContainsDay(day.first); });
   std::set<RowTime> days;
   for (const auto [start, previous_count] :
-       previous_counts | std::views::drop((previous_counts.size() + 1) / 2)) {
+       previous_counts | std::views::reverse |
+           std::views::take(std::min(previous_counts.size() / 2, max_count))) {
     if (GetDayCount(counts, start) >= (1 - kMaxStrayRowShare) * previous_count) days.insert(start);
   }
   return days;

@@ -20,15 +20,15 @@ std::optional<RowTime> FindFirstNormalDay(const DayCounts& days);
 // Returns the start of the last day that has more than stray rows, if any has a date.
 std::optional<RowTime> FindLastDay(const DayCounts& days);
 
-// Returns the rows of the held-out days as a share of those of typical days, at most 1. A day
+// Returns the rows of the held-out days as a share of those of the week before them. A day
 // counts with no more rows than a week earlier, since a release can hide that its weekday is a
 // quiet one.
 double ComputeHeldOutActivity(const DayCounts& days, const TimeWindow& window);
 
-// Returns the starts of the days in the newer half of `previous` within `window` that have about as
-// many rows in `current`, or more.
+// Returns the starts of those of the last `max_count` days of `previous` within `window`, and of at
+// most half of them, that have about as many rows in `current`, or more.
 std::set<RowTime> ListCompleteRecentDays(const DayCounts& current, const DayCounts& previous,
-                                         const TimeWindow& window);
+                                         const TimeWindow& window, size_t max_count);
 
 // Returns the dates, in ascending order, that lie wholly in `window` and lack the rows that they
 // should have. A day before `previous_until` should have its rows of `previous`, if that was a

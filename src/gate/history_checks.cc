@@ -16,7 +16,8 @@ namespace dsgd {
 namespace {
 
 constexpr double kMinUserCount = 30;  // The noise is itself too uncertain on fewer.
-constexpr double kMaxUnknownRowShare = 0.15;
+// No release or launch takes the known pairs of all users below this share of their usual share.
+constexpr double kMinKnownShareRatio = 0.4;
 // The version's metric as a share of that of a sampled holdout, unless the history has one.
 constexpr double kDefaultVersionShare = 0.9;
 // What a day of age costs a version's metric, besides the turnover of the items.
@@ -116,8 +117,9 @@ class HistoryChecker {
       if (gate_.limits.allows_empty_days || gate_.limits.max_shrinkage >= 1)
         return SkipCheck(check, "the job allows missing rows");
       return FailUndecidedCheck(
-          check, fmt::format("only {} of {} have usable validation rows, instead of about {}; {}",
-                             user_count, slice.subject, usual_count, kAdvice));
+          check,
+          fmt::format("only {} users have usable validation rows among {}, instead of about {}; {}",
+                      user_count, slice.subject, usual_count, kAdvice));
     }
     const double sample_size = std::max(user_count, usual_count / 4);
     return CompareMetric(slice, "metric_drop", *slice.job.metric, sample_size,
@@ -128,7 +130,7 @@ class HistoryChecker {
   // the ones into the others. Pairs count as unknown if the version lacks their item, since the job
   // may have learned a wrong id from the days that were refused.
   GateCheck CheckUnknownRows(const Slice& slice) const {
-    GateCheck check{.name = "unknown_rows" + slice.name_suffix, .threshold = kMaxUnknownRowShare};
+    GateCheck check{.name = "unknown_rows" + slice.name_suffix, .threshold = kMaxMetricDrop};
     if (!gate_.previous) return SkipCheck(check, kNoVersionReason);
     const SliceRecord& baseline = slice.baseline;
     if (!baseline.known_pair_share || !baseline.known_pair_rate || !baseline.user_count)
@@ -142,8 +144,9 @@ class HistoryChecker {
         (static_cast<double>(slice.version.pair_count) + kMinUserCount);
     const double share = version_share * slice.job.known_pair_share.value_or(1);
     const double rate = version_share * slice.job.known_pair_rate.value_or(0) / activity_;
-    const double kept_share =
-        std::max(share / *baseline.known_pair_share, rate / *baseline.known_pair_rate);
+    double kept_share = share / *baseline.known_pair_share;
+    if (!slice.name_suffix.empty() || kept_share >= kMinKnownShareRatio * ComputeRetention(slice))
+      kept_share = std::max(kept_share, rate / *baseline.known_pair_rate);
     return DecideCheck(
         check, std::max(0.0, 1 - kept_share / ComputeRetention(slice)),
         fmt::format("version {} lacks the user or item of {:.3g}% of the held-out pairs of {}, "
@@ -174,6 +177,34 @@ class HistoryChecker {
   const double age_days_;
 };
 
+// The history has no trends, since their exponent changes. A job counts with them where they help,
+// since that model is served, and since it misses a recent hit without them.
+void ApplyTrends(const TrainingProgress& progress, VersionRecord& job) {
+  const char* name = GetRecordedMetricName(job.method.objective);
+  const auto raise_metric = [&](const Metrics& metrics, SliceRecord& slice) {
+    if (slice.metric && metrics.contains(name))
+      slice.metric = std::max(*slice.metric, metrics.at(name));
+  };
+  raise_metric(progress.validation, job.all_users);
+  for (const GroupMetrics& group : progress.report.groups)
+    raise_metric(group.validation, job.groups[group.name]);
+}
+
+// Relaxes the metric of all users to that of the job's mix of groups, which a launch changes.
+void ApplyGroupMix(const DatasetSummary& dataset, const VersionRecord& job,
+                   VersionRecord& baseline) {
+  std::optional<double>& metric = baseline.all_users.metric;
+  if (!metric || dataset.held_out.user_count == 0) return;
+  double change = 0;
+  for (const GroupCounts& group : dataset.groups) {
+    const double expected = baseline.groups[group.name].metric.value_or(
+        job.groups.at(group.name).metric.value_or(*metric));
+    change += (expected - *metric) * static_cast<double>(group.held_out.user_count) /
+              static_cast<double>(dataset.held_out.user_count);
+  }
+  if (ComputeRelativeLoss(job.method.objective, *metric + change, *metric) > 0) *metric += change;
+}
+
 }  // namespace
 
 void AddHistoryChecks(const QualityGate& gate, const DatasetSummary& dataset,
@@ -183,12 +214,15 @@ void AddHistoryChecks(const QualityGate& gate, const DatasetSummary& dataset,
   if (!gate.limits.max_regression || dataset.validation_count == 0) return;
   VersionRecord job = VersionRecord::Create(gate.options, gate.window, dataset, progress);
   VersionRecord baseline = ComputeBaseline(gate.history, job.method);
+  const bool has_group_history = !baseline.groups.empty();
+  ApplyTrends(progress, job);
+  if (has_group_history) ApplyGroupMix(dataset, job, baseline);
   const HistoryChecker checker(gate, dataset, baseline);
   ModelComparison scores = comparison.value_or(ModelComparison());
   checker.AddChecks({"", "all users", kSignificantStandardErrors, job.all_users, baseline.all_users,
                      scores.previous_score},
                     checks);
-  if (baseline.groups.empty()) return;  // The check "groups" has been skipped.
+  if (!has_group_history) return;  // The check "groups" has been skipped.
   scores.previous_group_scores.resize(dataset.groups.size());
   const double noise_multiple = GetNoiseMultiple(dataset.groups.size());
   for (size_t index = 0; const GroupCounts& group : dataset.groups) {

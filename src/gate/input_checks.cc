@@ -14,8 +14,10 @@
 namespace dsgd {
 namespace {
 
-// If none of so many sampled pairs is lost, the share of lost pairs is very likely under 5%.
+// Fewer sampled pairs say too little about the share of lost ones.
 constexpr size_t kMinOlderPairCount = 100;
+// A repair of more days improves the model by more than the noise, and a faulty backfill does not.
+constexpr size_t kMaxUnprovenRepairDays = 3;
 
 double ComputeShare(uint64_t part, uint64_t total) {
   return static_cast<double>(part) / static_cast<double>(std::max<uint64_t>(total, 1));
@@ -84,7 +86,8 @@ TimeWindow GetSharedWindow(const QualityGate& gate, const DatasetSummary& datase
   return window;
 }
 
-GateCheck CheckLostPairs(const QualityGate& gate, const DatasetSummary& dataset) {
+GateCheck CheckLostPairs(const QualityGate& gate, const DatasetSummary& dataset,
+                         bool is_model_worse) {
   const GateCheck check{.name = "lost_pairs", .threshold = gate.limits.GetMaxLostPairs()};
   if (!gate.previous) return SkipCheck(check, kNoVersionReason);
   const uint64_t version = gate.previous->number;
@@ -93,13 +96,14 @@ GateCheck CheckLostPairs(const QualityGate& gate, const DatasetSummary& dataset)
     return SkipCheck(check, fmt::format("version {} has no sample of its pairs", version));
   const PairSample current = DecodePairSample(dataset.pair_sample);
   const TimeWindow window = GetSharedWindow(gate, dataset);
-  // A repair replaces the pairs of recent days, but loses neither rows nor older pairs. The checks
+  // A repair replaces the pairs of recent days, but loses no rows and few older pairs. The checks
   // of the held-out rows judge the new pairs.
   PairOverlap overlap = ComparePairSamples(
       previous, current, window,
       ListCompleteRecentDays(dataset.rows_per_day, gate.previous->metadata.dataset.rows_per_day,
-                             window));
-  if (overlap.lost_count > 0 || overlap.expected_count < kMinOlderPairCount)
+                             window, is_model_worse ? kMaxUnprovenRepairDays : SIZE_MAX));
+  if (ComputeShare(overlap.lost_count, overlap.expected_count) > check.threshold / 2 ||
+      overlap.expected_count < kMinOlderPairCount)
     overlap = ComparePairSamples(previous, current, window);
   const auto [expected_count, lost_count] = overlap;
   if (expected_count == 0) {
@@ -175,7 +179,7 @@ void AddGroupCountChecks(const QualityGate& gate, const DatasetSummary& dataset,
 
 }  // namespace
 
-void AddInputChecks(const QualityGate& gate, const DatasetSummary& dataset,
+void AddInputChecks(const QualityGate& gate, const DatasetSummary& dataset, bool is_model_worse,
                     std::vector<GateCheck>& checks) {
   const QualityLimits& limits = gate.limits;
   if (gate.window.until != INT64_MAX) checks.push_back(CheckWindowEnd(gate));
@@ -190,7 +194,7 @@ void AddInputChecks(const QualityGate& gate, const DatasetSummary& dataset,
   checks.push_back(CheckShrinkage(gate, dataset, "user", &DatasetSummary::user_count));
   checks.push_back(CheckShrinkage(gate, dataset, "item", &DatasetSummary::item_count));
   if (limits.max_regression && limits.GetMaxLostPairs() < 1)
-    checks.push_back(CheckLostPairs(gate, dataset));
+    checks.push_back(CheckLostPairs(gate, dataset, is_model_worse));
   if (!dataset.groups.empty()) AddGroupCountChecks(gate, dataset, checks);
 }
 

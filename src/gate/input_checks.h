@@ -7,7 +7,8 @@
 
 namespace dsgd {
 
-void AddInputChecks(const QualityGate& gate, const DatasetSummary& dataset,
+// `is_model_worse` is set once the job's model has scored below the previous version.
+void AddInputChecks(const QualityGate& gate, const DatasetSummary& dataset, bool is_model_worse,
                     std::vector<GateCheck>& checks);
 
 }  // namespace dsgd

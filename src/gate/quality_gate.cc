@@ -25,14 +25,18 @@ bool QualityGate::NeedsComparison() const {
 
 std::vector<GateCheck> QualityGate::CheckDataset(const DatasetSummary& dataset) const {
   std::vector<GateCheck> checks;
-  AddInputChecks(*this, dataset, checks);
+  AddInputChecks(*this, dataset, /*is_model_worse=*/false, checks);
   return checks;
 }
 
 std::vector<GateCheck> QualityGate::CheckModel(
     const DatasetSummary& dataset, const TrainingProgress& progress,
     const std::optional<ModelComparison>& comparison) const {
-  std::vector<GateCheck> checks = CheckDataset(dataset);
+  std::vector<GateCheck> checks;
+  const bool is_model_worse =
+      !comparison ||
+      ComputeRelativeLoss(options.objective, comparison->value, comparison->previous_value) > 0;
+  AddInputChecks(*this, dataset, is_model_worse, checks);
   AddMetricChecks(*this, dataset, progress, comparison, checks);
   AddHistoryChecks(*this, dataset, progress, comparison, checks);
   return checks;

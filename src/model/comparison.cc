@@ -60,6 +60,8 @@ void AddPreviousScore(int user, const schema::ScoreSums& score, schema::Comparis
     sums.set_known_pair_count(sums.known_pair_count() + score.known_pair_count());
     sums.set_value(sums.value() + score.value());
     sums.set_weight(sums.weight() + score.weight());
+    sums.set_old_item_value(sums.old_item_value() + score.old_item_value());
+    sums.set_old_item_weight(sums.old_item_weight() + score.old_item_weight());
   };
   add_score(*state.mutable_previous_score());
   if (user >= state.groups_size()) return;  // Release 0.6.0 has started the comparison.
@@ -78,8 +80,27 @@ schema::ScoreSums CreateScore(uint64_t pair_count, uint64_t known_pair_count, do
   return score;
 }
 
+// `hits` and `new_item_hits` are those of the previous model, which may lack some of the pairs.
+schema::ScoreSums CreateRankingScore(uint64_t pair_count, const RankingHits& hits,
+                                     const RankingHits& new_item_hits) {
+  schema::ScoreSums score =
+      CreateScore(pair_count, hits.relevant_count, hits.ComputeRecall(kRecallCutoff),
+                  hits.relevant_count > 0 ? 1 : 0);
+  if (hits.relevant_count <= new_item_hits.relevant_count) return score;
+  score.set_old_item_value(
+      static_cast<double>(hits.positions.size() - new_item_hits.positions.size()) /
+      static_cast<double>(hits.relevant_count - new_item_hits.relevant_count));
+  score.set_old_item_weight(1);
+  return score;
+}
+
+// Without trends, a model misses the pairs of a recent hit, however many they are. So its recall on
+// the older items counts if that is higher by more than it usually is.
 PreviousScore SummarizeScore(const TrainingOptions& options, const schema::ScoreSums& sums) {
-  const double mean = sums.value() / std::max(sums.weight(), 1.0);
+  constexpr double kOldItemDiscount = 0.9;
+  const double mean =
+      std::max(sums.value() / std::max(sums.weight(), 1.0),
+               kOldItemDiscount * sums.old_item_value() / std::max(sums.old_item_weight(), 1.0));
   return {sums.user_count(), sums.pair_count(), sums.known_pair_count(),
           IsComparedByRanking(options) ? mean : std::sqrt(mean)};
 }
@@ -142,6 +163,8 @@ void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
     const auto validation_hits = ListHits(state.users(), statistics, Relevance::kAllItems);
     auto previous_validation_hits =
         ListHits(state.previous_users(), previous, Relevance::kAllItems);
+    const auto previous_new_item_hits =
+        ListHits(state.previous_users(), previous, Relevance::kNewItems);
     for (size_t user = 0; user < hits.size(); ++user) {
       state.set_known_pair_count(state.known_pair_count() + previous_hits[user].relevant_count);
       // A validation item that the previous model lacks is one that it fails to recommend.
@@ -151,9 +174,8 @@ void AddScores(const TrainingOptions& options, const DatasetSummary& summary,
                hits[user].relevant_count > 0 ? 1 : 0);
       RankingHits& validation = previous_validation_hits[user];
       AddPreviousScore(static_cast<int>(user),
-                       CreateScore(validation_hits[user].relevant_count, validation.relevant_count,
-                                   validation.ComputeRecall(kRecallCutoff),
-                                   validation.relevant_count > 0 ? 1 : 0),
+                       CreateRankingScore(validation_hits[user].relevant_count, validation,
+                                          previous_new_item_hits[user]),
                        state);
       validation.relevant_count = validation_hits[user].relevant_count;
       if (validation.relevant_count > 0)
@@ -227,10 +249,15 @@ StripeData SelectKnownItems(const StripeData& stripe, std::span<const SampledPai
     pair.item = rows[pair.item];
     if (pair.item != kNoRow) known_pairs.push_back(pair);
   }
+  std::vector<uint32_t> new_items;
+  for (const uint32_t item : stripe.new_items.AsSpan<uint32_t>()) {
+    if (rows[item] != kNoRow) new_items.push_back(rows[item]);
+  }
   return {
       .index = stripe.index,
       .item_rating_counts = Buffer::FromVector(std::vector<uint64_t>(previous.items.ids.size(), 1)),
-      .sampled_pairs = Buffer::FromVector(std::move(known_pairs))};
+      .sampled_pairs = Buffer::FromVector(std::move(known_pairs)),
+      .new_items = Buffer::FromVector(std::move(new_items))};
 }
 
 schema::Comparison ParseState(const PassSpec& spec) {

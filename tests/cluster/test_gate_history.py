@@ -3,7 +3,8 @@
 import pandas as pd
 import pytest
 from support.gate_jobs import GatedModel, get_check, permute_ids, rename_ids
-from support.markets import create_groups, create_market_log, format_day
+from support.local_cluster import run_dsgd
+from support.markets import create_groups, create_market_log, format_day, list_night_options
 
 GROUPS = create_groups({"BR": 5000, "DE": 4000, "JP": 1000})
 ROWS = create_market_log(GROUPS, 18)
@@ -74,6 +75,47 @@ def test_a_release_on_a_quiet_weekday_is_not_mistaken_for_wrong_ids(model, holdo
     assert counts["unknown_pair_count"] > 0.5 * counts["known_pair_count"]
 
 
+def test_the_second_day_of_a_hit_commits(model, tmp_path):
+    options = ["--days=20", "--users=4000", "--markets=1", f"--first-day={format_day(0)}"]
+    run_dsgd("generate", *options, "--output", tmp_path / "log")
+    rows = pd.read_parquet(tmp_path / "log/train")
+    rows = rows.assign(time=pd.to_datetime(rows.pop("day").astype(str)))
+    plays = rows[rows.time >= format_day(18)].sample(frac=0.15, random_state=0)
+    rows = pd.concat([rows, plays.assign(item_id=(plays.index % 12).astype(str))])
+    for day in (17, 18, 19):
+        options = [*list_night_options(day, 18), "--refit", "--max-regression=0.05"]
+        status = model.commit(rows, "--objective=plays", *options)
+    assert get_check(status, "newest_rows")["outcome"] == "passed"
+
+
+def test_rows_that_are_also_logged_with_wrong_ids_are_refused(model):
+    model.commit_nights(ROWS, [10])
+    newest = ROWS[DAYS == 11]
+    rows = pd.concat([ROWS, *(newest.assign(item_id=newest.item_id + 10**n) for n in (6, 7))])
+    model.expect_refusal("unknown_rows", rows, *model.list_options(11))
+
+
+def test_a_faulty_backfill_is_no_repair(model):
+    model.commit_nights(ROWS, [10])
+    is_damaged = DAYS.between(7, 10) & (ROWS.user_id % 4 == 0)
+    rows = replace_items(is_damaged, permute_ids)
+    model.expect_refusal("lost_pairs", rows, *model.list_options(11))
+
+
+def test_the_launch_of_the_largest_market_commits(model):
+    rows = ROWS[(ROWS.user_id.map(GROUPS.group) != "BR") | (DAYS > 10)]
+    model.commit_nights(rows, [10, 11, 12, 13])
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the history has only days that the hit made easy to predict"
+)
+def test_the_end_of_a_long_hit_commits(model):
+    plays = ROWS[DAYS < 12].sample(frac=0.8, random_state=0)
+    rows = pd.concat([ROWS, plays.assign(item_id=10**6 + plays.index % 15)])
+    model.commit_nights(rows, [11, 12])
+
+
 def test_exchanged_items_are_still_refused_after_the_job_has_learned_them(model, holdout):
     model.commit_nights(ROWS, [9, 10], holdout)
     rows = replace_items(DAYS > 10, permute_ids, 0.4)
@@ -142,4 +184,4 @@ def test_the_repair_of_a_promoted_day_commits(model):
     model.commit_nights(ROWS, [10])
     rows = replace_items((DAYS == 11) & (ROWS.user_id % 10 < 8), rename_ids)
     model.promote(model.commit(rows, *model.list_options(11), expected_exit_code=1))
-    model.commit_nights(ROWS, [12])
+    model.commit_nights(ROWS[ROWS.user_id % 200 > 0], [12])

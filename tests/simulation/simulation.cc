@@ -286,7 +286,8 @@ class Simulation {
         failures_.MayHaveLostVersions()) {
       return record_.CountPath("warm start without a version");
     }
-    if (error.find("max_regression compares") != std::string::npos &&
+    if ((error.find("max_regression compares") != std::string::npos ||
+         error.find("no running worker has the pairs") != std::string::npos) &&
         failures_.MayHaveLostVersions()) {
       return record_.CountPath("comparison without a version");
     }
