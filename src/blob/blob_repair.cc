@@ -286,7 +286,7 @@ void BlobRepair::RecordPendingWork(const Digest& digest, BlobEntry& blob) {
   });
   shard_counts_.at(blob.lost_tolerance_count) -= blob.lost_tolerance_count > 0;
   blob.lost_tolerance_count =
-      blob.version_reference_count > 0
+      blob.version_reference_count > (blob.copies.empty() ? blob.optional_reference_count : 0)
           ? static_cast<uint8_t>(kBlobCopyCount - std::clamp<size_t>(copy_count, 1, kBlobCopyCount))
           : 0;
   shard_counts_.at(blob.lost_tolerance_count) += blob.lost_tolerance_count > 0;

@@ -34,9 +34,9 @@ struct Publication {
   std::string eligibility_id;  // Identifies the items that may be recommended; empty for all.
   std::function<void()> report_progress = [] {
   };  // Commit calls it for each version that it deletes.
-  // The oldest of the catalog's `keep_versions` newest versions. The root may hold versions that
-  // the catalog lacks, and those must not displace the ones that it keeps.
-  uint64_t first_kept_version = UINT64_MAX;
+  // Of the catalog's `keep_versions` newest versions. The root may hold versions that the catalog
+  // lacks, and those must not displace the newest directory with each of these digests.
+  std::vector<std::string> kept_digests;
 };
 
 // One attempt to write a model. Any process may make any call, in the order Prepare, WriteStripe

@@ -100,6 +100,7 @@ def test_every_interface_names_the_versions_that_cannot_be_read(
         cluster.run("model", "delete", f"m@{version}")
     assert cluster.get_status()["unreadable_version_count"] == 0
     wait_until(lambda: cluster.get_status()["under_replicated"] == 0, "the deletion")
+    wait_until(lambda: cluster.get_status()["tolerated_failure_count"] == 2, "three copies")
 
 
 def test_a_version_keeps_its_known_items_if_their_holders_return_late(start_cluster, tmp_path):
@@ -170,3 +171,19 @@ def test_retention_spares_the_publication_of_a_kept_version(start_cluster, tmp_p
     assert versions == [2, newest]
     published = {int(path.parent.name) for path in tmp_path.glob("root/*/model.json")}
     assert published == {2, 3, newest}
+
+
+def test_retention_spares_the_only_copy_of_a_kept_rollback(start_cluster, tmp_path):
+    def list_published_versions():
+        return {int(path.parent.name) for path in tmp_path.glob("root/*/model.json")}
+
+    cluster = start_cluster(3, "--meta-nodes", 1)
+    job = ["submit", *JOB, "--model", "m", "--publish", tmp_path / "root/{version}"]
+    job += ["--keep-versions", 2]
+    for seed in (1, 2):
+        cluster.run(*job, "--seed", seed)
+    cluster.run("model", "rollback", "m", "--version", 1)
+    cluster.run(*job, "--seed", 4)
+    assert list_published_versions() == {1, 2, 4}
+    cluster.run(*job, "--seed", 5)
+    assert list_published_versions() == {4, 5}

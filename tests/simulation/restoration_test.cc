@@ -327,7 +327,9 @@ TEST_F(RestorationTest, TheGateDoesNotWaitForBlobsThatNoPublicationHas) {
   const std::string expected_digest = WaitForJob(SubmitJob("clean", /*is_warm_start=*/true));
   RemovePublishedPairs();
   EraseWorkers();
-  EXPECT_EQ(WaitForCandidate(SubmitJob("m", /*is_warm_start=*/true)), expected_digest);
+  const std::string id = SubmitJob("m", /*is_warm_start=*/true);
+  EXPECT_EQ(WaitForJob(id), expected_digest);
+  EXPECT_EQ(GetRegressionOutcome(id), "skipped");
 }
 
 TEST_F(RestorationTest, TheGateComparesWithTheTrainedPairsOfThePublication) {
@@ -470,7 +472,7 @@ TEST_F(RestorationTest, AJobThatHasYieldedStartsFromTheVersionThatIsThenTheNewes
     cluster_.simulator.RunFor(1s);
   ASSERT_EQ(GetJobStatus(id).at("state"), "queued");
   cluster_.Call([](Coordinator& coordinator, const Coordinator::Reply& reply) {
-    coordinator.RollBackModel("m", 1, "", reply);
+    coordinator.RollBackModel("m", 1, "rollback", reply);
   });
   cluster_.Call([&](Coordinator& coordinator, const Coordinator::Reply& reply) {
     coordinator.CancelJob(other_id, reply);

@@ -16,6 +16,8 @@ The key has the versions' digests, and a job finds its own segments under the ke
 | Only hold the drain until the job has ended | SIGTERM cannot wait for that |
 | Store the segments as blobs at each suspension | The urgent job would wait for three more copies of the ratings, also when no worker leaves |
 
+**A wrong guess.** A failed copy was first taken for a lack of space, and never repeated. A tester lost a job to a link that failed for a minute. Rounds now repeat after 10 s (`SegmentRepair.AFailedCopyHoldsNoWorkerAndIsRepeated`).
+
 **Cost.** A worker that leaves or crashes during a suspension causes a copy of its segments. If no worker has room for one, a drain waits for the job, and a leaving worker exits.
 A full disk still evicts them, and a job that is suspended before its segments are written still needs its input.
 

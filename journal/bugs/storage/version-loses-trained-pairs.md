@@ -18,6 +18,9 @@ and counts as no missing copy meanwhile, so a publication of 0.6.0 blocks no dra
 | Pairs beside fixed locations too | Nothing would ever delete them, and a prefix on S3 need not allow a sibling |
 | A longer wait before forgetting | Any timeout is wrong for a later mount |
 
+A version that was restored from a publication without pairs skips `regression`, as an import does. Failing it instead, as was tried, failed every night of a site that gives up its workers:
+the failed night published nothing, and a fixed location never gets pairs.
+
 **Cost.** A publication writes up to 64 MiB more, or all pairs if its job had `--publish-top-k`. A job whose baseline has lost its pairs now waits a minute for them.
 
 **Tests.** `RestorationTest.TheGateComparesWithTheTrainedPairsOfThePublication`, `TrainedPairsReturnWithLateVolumes` and their neighbours;

@@ -35,7 +35,7 @@ void DatasetRetention::RunTick() {
   if (sources_.list_version_datasets() != version_datasets_ ||
       sources_.list_suspended_datasets() != suspended_datasets_)
     NotifyAllWorkers();
-  repair_.OrderCopies();
+  repair_.OrderCopies(loop_.GetTime());
 }
 
 void DatasetRetention::NotifyAllWorkers() {

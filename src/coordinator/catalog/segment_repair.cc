@@ -7,8 +7,10 @@
 namespace dsgd {
 namespace {
 
-// A source from which this many workers could not copy a segment is given up.
+// A source from which this many workers could not copy a segment ends its round.
 constexpr size_t kMaxTargetsPerSource = 8;
+// From the last failure of a round until the next one.
+constexpr Duration kSegmentRoundDelay = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -16,6 +18,8 @@ void SegmentRepair::HandleNodeChange(const NodeRecord& node) {
   if (node.identity.role != NodeRole::kWorker) return;
   has_changed_ = true;
   const std::string& name = node.identity.name;
+  // A worker that starts to leave tries every target again.
+  std::erase_if(ordered_targets_, [&](const auto& entry) { return entry.first.second == name; });
   if (node.is_live) {
     workers_.try_emplace(name);
     return;
@@ -24,7 +28,6 @@ void SegmentRepair::HandleNodeChange(const NodeRecord& node) {
   for (auto& [target, worker] : workers_) {
     if (worker.copy && worker.copy->source == name) worker.copy.reset();
   }
-  std::erase_if(ordered_targets_, [&](const auto& entry) { return entry.first.second == name; });
   for (auto& [key, targets] : ordered_targets_) targets.erase(name);
 }
 
@@ -59,7 +62,13 @@ bool SegmentRepair::HasReported(const std::string& name) const {
          std::ranges::includes(worker->second.dataset_ids, std::views::keys(datasets_));
 }
 
-void SegmentRepair::OrderCopies() {
+void SegmentRepair::OrderCopies(TimePoint now) {
+  if (!handover_workers_.empty() || lacking_count_ == 0) last_copy_time_ = now;
+  if (now - last_copy_time_ > kSegmentRoundDelay) {
+    last_copy_time_ = now;
+    ordered_targets_.clear();
+    has_changed_ = true;
+  }
   DatasetCopyCounts datasets = list_datasets_();
   if (!membership_.IsSettled() || (!has_changed_ && datasets == datasets_)) return;
   has_changed_ = false;

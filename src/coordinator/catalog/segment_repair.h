@@ -27,7 +27,7 @@ class SegmentRepair {
   void HandleNodeChange(const NodeRecord& node);
   void HandleInventory(const NodeRecord& node, const proto::job::SegmentInventory& inventory);
   // Call it periodically.
-  void OrderCopies();
+  void OrderCopies(TimePoint now);
 
   // Returns the number of segments that too few workers in service have.
   size_t CountLackingSegments() const { return lacking_count_; }
@@ -64,10 +64,10 @@ class SegmentRepair {
   MembershipView& membership_;
   const std::function<DatasetCopyCounts()> list_datasets_;
   std::map<std::string, WorkerState> workers_;  // The live ones.
-  // The workers that have been ordered to copy a segment from a source, while both are live. None
-  // is ordered twice, since it lacks the space or a link if it does not hold the segment
-  // afterwards.
+  // The workers that have been ordered to copy a segment from a source in this round. One that does
+  // not hold the segment afterwards lacks the space or a link, so a handover does not wait for it.
   std::map<std::pair<SegmentId, std::string>, std::set<std::string>> ordered_targets_;
+  TimePoint last_copy_time_;  // At which a copy was under way or due.
   uint64_t order_count_ = 0;
   bool has_changed_ = false;
 

@@ -198,11 +198,14 @@ uint64_t VersionCatalog::GetNextNumber(const std::string& model) const {
   return std::max(GetLastNumber(model), version_floor_) + 1;
 }
 
-uint64_t VersionCatalog::FindFirstKeptNumber(const std::string& model,
-                                             uint64_t keep_versions) const {
-  const std::vector<uint64_t> numbers = ListNumbers(model);
-  const size_t kept_count = std::min<uint64_t>(keep_versions, numbers.size());
-  return kept_count == 0 ? UINT64_MAX : numbers[numbers.size() - kept_count];
+std::vector<std::string> VersionCatalog::ListNewestDigests(const std::string& model,
+                                                           uint64_t max_count) const {
+  std::vector<std::string> digests;
+  for (const uint64_t number : ListNumbers(model) | std::views::reverse) {
+    if (digests.size() == max_count) break;
+    digests.push_back(models_.at(model).at(number).version.digest);
+  }
+  return digests;
 }
 
 uint64_t VersionCatalog::SumLastNumbers() const {

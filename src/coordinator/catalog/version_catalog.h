@@ -63,8 +63,8 @@ class VersionCatalog {
   uint64_t GetLastNumber(const std::string& model) const;
   // Returns the number of the model's next version, which is also above any that the catalog lost.
   uint64_t GetNextNumber(const std::string& model) const;
-  // Returns the lowest of the model's `keep_versions` highest numbers, or UINT64_MAX without any.
-  uint64_t FindFirstKeptNumber(const std::string& model, uint64_t keep_versions) const;
+  // Returns the digests of the model's newest `max_count` versions.
+  std::vector<std::string> ListNewestDigests(const std::string& model, uint64_t max_count) const;
   // Returns a value that grows with each new version of any model.
   uint64_t SumLastNumbers() const;
 

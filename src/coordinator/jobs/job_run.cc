@@ -85,6 +85,7 @@ class JobRun::State {
     if (auto& previous = spec_->gate.previous) {
       previous->shards = std::move(shards.baseline);
       previous->trained_pair_blobs = std::move(shards.baseline_trained_pairs);
+      previous->is_imported = shards.is_baseline_imported;
     }
     restoration_reason_ = std::move(shards.waiting_reason);
   }

@@ -39,7 +39,8 @@ struct VersionShards {
   std::vector<Digest> warm_start;
   std::vector<Digest> baseline;
   std::vector<Digest> baseline_trained_pairs;  // Empty once the job has given them up.
-  std::string waiting_reason;                  // Empty unless a version is being restored.
+  bool is_baseline_imported = false;  // Or restored, from a publication that may lack the pairs.
+  std::string waiting_reason;         // Empty unless a version is being restored.
 };
 
 // At most one exists at a time. It owns the key GetRunKey(job_id), which the caller deletes in the

@@ -76,8 +76,6 @@ JobRunSpec JobSources::CreateRunSpec(const QueuedJob& job) const {
     if (job.compared_version) {
       spec.gate.previous->shards = GetPinnedVersion(job.request.model, job.compared_version).shards;
       spec.gate.previous->trained_pair_blobs = ListTrainedPairBlobs(job);
-      spec.gate.previous->is_imported =
-          IsImported(GetPinnedVersion(job.request.model, job.compared_version));
     }
     spec.gate.history = histories_.GetHistory(job.request.model, spec.gate.previous->number,
                                               spec.gate.previous->metadata);
@@ -102,6 +100,7 @@ VersionShards JobSources::RequestShards(const QueuedJob& job) const {
   if (job.compared_version) {
     const ModelVersion& baseline = *request_version(job.request.model, job.compared_version);
     shards.baseline = baseline.shards;
+    shards.is_baseline_imported = baseline.imported_shard_digest.has_value();
     shards.baseline_trained_pairs = ListTrainedPairBlobs(job);
     if (shards.waiting_reason.empty() && !blobs_.AreReadable(shards.baseline_trained_pairs) &&
         restorer_.RequestKnownItems(baseline)) {

@@ -60,7 +60,8 @@ proto::transfer::Task TransferModel::CreateTask(proto::transfer::Task::Kind kind
   task.set_last_version(last_version);
   task.set_keep_versions(keep_versions);
   task.set_overwrites(overwrites);
-  task.set_first_kept_version(first_kept_version);
+  if (kind == proto::transfer::Task::PREPARE || kind == proto::transfer::Task::COMMIT)
+    task.mutable_kept_digests()->Assign(kept_digests.begin(), kept_digests.end());
   task.set_top_k(top_k);
   task.mutable_group_items()->Assign(restrictions.group_items.begin(),
                                      restrictions.group_items.end());

@@ -37,7 +37,7 @@ struct TransferModel {
   uint64_t last_version = 0;
   uint64_t keep_versions = 0;
   bool overwrites = false;
-  uint64_t first_kept_version = UINT64_MAX;
+  std::vector<std::string> kept_digests;
   std::string metadata_text;
   std::vector<Digest> shards;
   uint32_t top_k = 0;

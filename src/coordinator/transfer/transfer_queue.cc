@@ -300,7 +300,7 @@ TransferModel TransferQueue::CreateModel(const TransferRequest& request,
           .last_version = last_version,
           .keep_versions = request.keep_versions,
           .overwrites = request.overwrites,
-          .first_kept_version = versions_.FindFirstKeptNumber(request.model, request.keep_versions),
+          .kept_digests = versions_.ListNewestDigests(request.model, request.keep_versions),
           .metadata_text = version != nullptr ? version->metadata_text : Json().dump(),
           .top_k = request.top_k,
           .restrictions = request.restrictions};

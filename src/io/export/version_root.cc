@@ -94,10 +94,25 @@ std::string VersionRoot::FormatNextLatest() const {
     if (!is_complete || ++complete_count < publication_.keep_versions) continue;
     latest.first_retained_version =
         std::max(latest.first_retained_version,
-                 std::min({version, publication_.version, publication_.first_kept_version}));
+                 std::min({version, publication_.version, FindFirstKeptVersion(latest)}));
     break;
   }
   return latest.Format();
+}
+
+// The only copy of a rollback is the directory of the version that it repeats.
+uint64_t VersionRoot::FindFirstKeptVersion(const LatestVersion& latest) const {
+  std::map<std::string, uint64_t> newest_versions;  // By digest.
+  for (const auto& [name, digest] : latest.directories) {
+    uint64_t& version = newest_versions[digest];
+    version = std::max(version, location_.ParseName(name).value_or(0));
+  }
+  uint64_t first_version = UINT64_MAX;
+  for (const std::string& digest : publication_.kept_digests) {
+    if (newest_versions.contains(digest))
+      first_version = std::min(first_version, newest_versions.at(digest));
+  }
+  return first_version;
 }
 
 std::vector<std::string> VersionRoot::ListExpiredDirectories() const {

@@ -41,6 +41,8 @@ class VersionRoot {
   // Its version is 0 if there is no latest.json.
   LatestVersion ReadLatest() const;
   std::set<uint64_t> ListVersions() const;
+  // Returns the lowest version that Publication::kept_digests need, or UINT64_MAX.
+  uint64_t FindFirstKeptVersion(const LatestVersion& latest) const;
   // Returns whether a record shows that a publication wrote every file in the directory of
   // `version`.
   bool HasOnlyPublishedFiles(uint64_t version, const LatestVersion& latest) const;

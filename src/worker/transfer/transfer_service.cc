@@ -287,11 +287,21 @@ void TransferService::RunOperation(Operation& operation,
   if (task.kind() == Task::PREPARE) {
     operation.result.set_model_directory(ResolveLocation(task.location(), roots_));
   }
-  const auto output = runtime_.open_output(
-      {task.location(), task.attempt_id(), metadata, task.top_k(), task.model(), task.version(),
-       task.last_version(), task.keep_versions(), task.overwrites(), operation.catalog_id,
-       task.eligibility_id(), report_progress, task.first_kept_version()},
-      roots_);
+  const auto output =
+      runtime_.open_output({task.location(),
+                            task.attempt_id(),
+                            metadata,
+                            task.top_k(),
+                            task.model(),
+                            task.version(),
+                            task.last_version(),
+                            task.keep_versions(),
+                            task.overwrites(),
+                            operation.catalog_id,
+                            task.eligibility_id(),
+                            report_progress,
+                            {task.kept_digests().begin(), task.kept_digests().end()}},
+                           roots_);
   if (task.kind() == Task::CHECK) output->Check();
   if (task.kind() == Task::PREPARE) output->Prepare();
   if (task.kind() == Task::WRITE_STRIPE) {
