@@ -205,6 +205,19 @@ void ApplyGroupMix(const DatasetSummary& dataset, const VersionRecord& job,
   if (ComputeRelativeLoss(job.method.objective, *metric + change, *metric) > 0) *metric += change;
 }
 
+// The users of a group that the model has not had are unknown because of its launch.
+void ExcludeLaunchedGroups(const DatasetSummary& dataset, VersionRecord& baseline,
+                           VersionRecord& job) {
+  uint64_t count = dataset.held_out.known_pair_count + dataset.held_out.unknown_pair_count;
+  for (const GroupCounts& group : dataset.groups) {
+    if (baseline.groups[group.name].trained_user_count.value_or(0) == 0)
+      count -= group.held_out.unknown_pair_count;
+  }
+  if (dataset.held_out.known_pair_count == 0) return;
+  job.all_users.known_pair_share =
+      static_cast<double>(dataset.held_out.known_pair_count) / static_cast<double>(count);
+}
+
 }  // namespace
 
 void AddHistoryChecks(const QualityGate& gate, const DatasetSummary& dataset,
@@ -216,7 +229,10 @@ void AddHistoryChecks(const QualityGate& gate, const DatasetSummary& dataset,
   VersionRecord baseline = ComputeBaseline(gate.history, job.method);
   const bool has_group_history = !baseline.groups.empty();
   ApplyTrends(progress, job);
-  if (has_group_history) ApplyGroupMix(dataset, job, baseline);
+  if (has_group_history) {
+    ApplyGroupMix(dataset, job, baseline);
+    ExcludeLaunchedGroups(dataset, baseline, job);
+  }
   const HistoryChecker checker(gate, dataset, baseline);
   ModelComparison scores = comparison.value_or(ModelComparison());
   checker.AddChecks({"", "all users", kSignificantStandardErrors, job.all_users, baseline.all_users,

@@ -102,8 +102,8 @@ def test_a_faulty_backfill_is_no_repair(model):
     model.expect_refusal("lost_pairs", rows, *model.list_options(11))
 
 
-def test_the_launch_of_the_largest_market_commits(model):
-    rows = ROWS[(ROWS.user_id.map(GROUPS.group) != "BR") | (DAYS > 10)]
+def test_the_launch_of_the_largest_markets_commits(model):
+    rows = ROWS[IS_JP | (DAYS > 10)]
     model.commit_nights(rows, [10, 11, 12, 13])
 
 
