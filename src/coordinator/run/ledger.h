@@ -13,7 +13,7 @@
 
 namespace dsgd {
 
-inline constexpr uint32_t kRunFormatVersion = 6;
+inline constexpr uint32_t kRunFormatVersion = 7;
 
 // Returns what is wrong, or nothing if every stripe trained every column once and the ratings add
 // up to the dataset's.

@@ -14,7 +14,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr uint32_t kMagic = 0x64677364;  // "dsgd"
-constexpr uint32_t kFormatVersion = 6;
+constexpr uint32_t kFormatVersion = 7;
 
 using AddressField = std::array<char, Hello::kMaxAddressBytes>;  // Padded with zeros.
 
