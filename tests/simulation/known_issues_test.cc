@@ -2,13 +2,118 @@
 // bug is fixed.
 #include <gmock/gmock.h>
 
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "simulation/planted_bugs.h"
 #include "simulation/script.h"
 #include "simulation/simulation.h"
+#include "support/memory_input_source.h"
+#include "worker/departure.h"
 
 namespace dsgd {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr const char* kRatings = "synthetic:ratings=5000";
+
+JobRequest CreateRequest(const std::string& input = kRatings) {
+  JobRequest request{.model = "m", .input = {.inputs = {input}}};
+  request.options.rank = 8;
+  request.options.epochs = 2;
+  request.options.grid_size = 6;
+  return request;
+}
+
+// A cluster without the checkers of RunSimulation, for several jobs in sequence.
+class KnownIssueTest : public testing::Test {
+ protected:
+  void StartCluster(uint32_t worker_count) {
+    scenario.worker_count = worker_count;
+    scenario.domain_count = std::max(worker_count, 1U);
+    cluster.emplace(simulator, scenario);
+    cluster->on_progress = [](const std::string&, const ProgressEvent&) {};
+    cluster->on_elected = [](const std::string&) {};
+    simulator.RunFor(5s);
+  }
+
+  template <typename Method, typename... Arguments>
+  Json CallLeader(Method method, const Arguments&... arguments) {
+    std::optional<CoordinatorResult> result;
+    DSGD_CHECK(simulator.RunUntil([&] { return !cluster->GetLeaderName().empty(); }, 10s));
+    Coordinator& coordinator = cluster->FindProcess(cluster->GetLeaderName())->leader->coordinator;
+    (coordinator.*method)(arguments...,
+                          [&](CoordinatorResult reply) { result = std::move(reply); });
+    DSGD_CHECK(simulator.RunUntil([&] { return result.has_value(); }, 10s));
+    if (const Error* error = std::get_if<Error>(&*result)) throw Error(*error);
+    return std::get<Json>(*result);
+  }
+
+  std::string SubmitJob(const JobRequest& request) {
+    return CallLeader(&Coordinator::SubmitJob, request).at("job_id");
+  }
+
+  Json GetStatus(const std::string& job_id) { return CallLeader(&Coordinator::GetJob, job_id); }
+
+  // Returns the status once the job has ended or `timeout` has elapsed.
+  Json WaitForJob(const std::string& job_id, Duration timeout = 1min) {
+    const TimePoint deadline = simulator.GetTime() + timeout;
+    while (true) {
+      simulator.RunFor(1s);
+      Json status = GetStatus(job_id);
+      if (status.at("state") == "committed" || status.at("state") == "failed" ||
+          simulator.GetTime() >= deadline) {
+        return status;
+      }
+    }
+  }
+
+  Json RunJob(const JobRequest& request) { return WaitForJob(SubmitJob(request)); }
+
+  // Runs a job on `day_count` days from January `first_day`, and returns how many were cached.
+  int CountReusedDays(const std::string& model, const std::string& input, int first_day,
+                      int day_count) {
+    const std::string log =
+        fmt::format("synthetic:users=300,plays_per_day=3,days={},first_day=2027-01-{:02}",
+                    day_count, first_day);
+    scenario.inputs[input] =
+        OpenInputSource({.inputs = {log}, .time_column = "day"}, Objective::kPlays, {});
+    JobRequest request = CreateRequest(input);
+    request.model = model;
+    request.input.time_column = "day";
+    request.options.objective = Objective::kPlays;
+    const Json status = RunJob(request);
+    EXPECT_EQ(status.at("state"), "committed") << status.dump();
+    simulator.RunFor(5s);
+    return status.at("dataset").at("reused_partition_count");
+  }
+
+  void CrashNode(const std::string& name) { cluster->nodes.at(name).process.reset(); }
+
+  // Leaves room for the disk's probe, but not for a version.
+  void FillDisks(const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      uint64_t blob_bytes = 0;  // Stored segments yield their space.
+      for (const FileEntry& file : cluster->FindProcess(name)->blob_files.ListFiles())
+        blob_bytes += file.size;
+      cluster->nodes.at(name).disk.SetCapacity(blob_bytes + 5000);
+    }
+  }
+
+  Simulator simulator{1};
+  Scenario scenario{
+      .max_link_delay = 1ms,
+      .max_bulk_delay = 1ms,
+      .max_task_delay = 1ms,
+      .max_disk_delay = 1ms,
+      .max_etcd_latency = 1ms,
+      .inputs = {{kRatings, OpenInputSource({.inputs = {kRatings}}, Objective::kRatings, {})}}};
+  std::unique_ptr<SimulatedProcess> leader_loop;  // If set, it must outlive `cluster`.
+  std::optional<SimulatedCluster> cluster;
+};
 
 // journal/bugs/training/rack-move-overlaps-training.md
 TEST(KnownIssue, AMoveToAnotherWorkerOverlapsTheFirstPass) {
@@ -31,6 +136,244 @@ TEST(KnownIssue, AMoveToAnotherWorkerOverlapsTheFirstPass) {
     EXPECT_THAT(record.violations, testing::ElementsAre("P7: ratings move in a clean pass"))
         << "seed " << seed;
   }
+}
+
+TEST(KnownIssue, TwoCrashesAfterADeferredRepairRepeatEveryEpoch) {
+  const auto change_scenario = [](Scenario& scenario) {
+    SimplifyScenario(scenario);
+    scenario.worker_count = scenario.domain_count = 9;
+    scenario.reported_send_rate = 5;  // The coordinator expects a repair to take minutes.
+    scenario.max_task_delay = 40ms;
+    scenario.thread_count = 1;
+    scenario.jobs.front().request.options.epochs = 12;
+    scenario.jobs.front().request.options.grid_size = 18;
+  };
+  const auto run_script = [](Script& script) {
+    script.WaitForEpoch(2);
+    const std::vector<std::string> members = script.ListMembers(2);
+    script.faults.CrashFor(members[0], 500ms);
+    script.WaitForEpoch(8);
+    ASSERT_TRUE(script.cluster.IsRunning(members[0]));
+    script.faults.CrashFor(members[1], 500ms);
+    script.faults.CrashFor(members[2], 500ms);
+    script.WaitUntil([&] { return script.history.state.attempt() == 2; }, "the second attempt");
+    EXPECT_EQ(script.history.state.epochs_committed(), 0);
+  };
+  EXPECT_THAT(
+      RunSimulation({.change_scenario = change_scenario, .run_script = run_script}).violations,
+      testing::IsEmpty());
+}
+
+TEST_F(KnownIssueTest, AWorkerInACrashLoopBlocksIngestUntilTheDeadline) {
+  scenario.max_task_delay = 300ms;
+  StartCluster(6);
+  // With 1 GB of cached days, ingest awaits the return of a worker for 10 s.
+  cluster->links.on_deliver = [](const Address&, const Address&, Channel channel, Packet& packet) {
+    if (channel != Channel::kToCoordinator) return;
+    ChangeReports(packet, [](proto::job::Report& report) {
+      if (report.has_status()) report.mutable_status()->set_snapshot_bytes(1'000'000'000);
+    });
+  };
+  JobRequest request = CreateRequest();
+  request.options.epochs = 1;
+  request.deadline_seconds = 60;
+  ASSERT_EQ(RunJob(request).at("state"), "committed");
+  request.input.min_item_pairs = 1;  // The job cannot load the stored segments.
+  const std::string job_id = SubmitJob(request);
+  for (const TimePoint end = simulator.GetTime() + 62s; simulator.GetTime() < end;) {
+    simulator.RunFor(500ms);
+    CrashNode("worker-2");
+    simulator.RunFor(400ms);
+    cluster->StartProcess("worker-2");
+  }
+  EXPECT_THAT(GetStatus(job_id).at("error").dump(),
+              HasSubstr("the deadline of 60 s passed while the job was ingesting"));
+}
+
+TEST_F(KnownIssueTest, ANewFileFailsAJobThatIngestsAgainBeforeTraining) {
+  scenario.cpu_counts = {1, 2};
+  scenario.max_bulk_delay = 200ms;
+  StartCluster(6);
+  const auto write_input = [&](size_t row_count) {  // A file has 1000 rows.
+    std::vector<TestRating> ratings(row_count);
+    for (size_t index = 0; index < row_count; ++index)
+      ratings[index] = {std::to_string(index % 97), std::to_string(index % 101), 3};
+    scenario.inputs["/ratings"] = std::make_shared<MemoryInputSource>(std::move(ratings));
+  };
+  // An allocation fails during the first replication, so the job restarts with equal segments.
+  bool fails_allocation = false;
+  cluster->links.on_deliver = [&](const Address&, const Address&, Channel channel, Packet& packet) {
+    if (channel != Channel::kToCoordinator) return;
+    ChangeReports(packet, [&](proto::job::Report& report) {
+      if (report.has_status() && std::exchange(fails_allocation, false))
+        report.set_memory_failure("not enough memory");
+    });
+  };
+  JobRequest request = CreateRequest("/ratings");
+  request.options.grid_size = 18;
+  const auto run_job = [&](size_t added_row_count) {
+    write_input(3000);
+    ++request.options.seed;  // The job cannot load the stored segments.
+    const std::string job_id = SubmitJob(request);
+    for (int poll = 0; poll < 5000 && GetStatus(job_id).value("generation", 0) == 0; ++poll)
+      simulator.RunFor(10ms);
+    EXPECT_EQ(GetStatus(job_id).at("state"), "ingesting");
+    write_input(3000 + added_row_count);
+    fails_allocation = true;
+    return WaitForJob(job_id);
+  };
+  const Json status = run_job(0);
+  ASSERT_EQ(status.at("state"), "committed");
+  ASSERT_EQ(status.at("attempt"), 2);
+  EXPECT_THAT(run_job(1000).at("error").dump(), HasSubstr("input has changed"));
+}
+
+TEST_F(KnownIssueTest, StoppingAllWorkersMakesTheMetaNodesFaulty) {
+  StartCluster(3);
+  FillDisks(cluster->meta_names);
+  JobRequest request = CreateRequest();
+  request.options.rank = 64;
+  ASSERT_EQ(RunJob(request).at("state"), "committed");
+  for (const std::string& name : cluster->worker_names) {
+    SimulatedCluster::Process& process = *cluster->FindProcess(name);
+    StartDeparture(process.loop, process.link, 20s, [] {});
+  }
+  simulator.RunFor(20s);
+  for (const std::string& name : cluster->worker_names) CrashNode(name);
+  simulator.RunFor(10s);
+  for (const std::string& name : cluster->worker_names) CallLeader(&Coordinator::RemoveNode, name);
+  simulator.RunFor(90s);
+  const Json nodes = CallLeader(&Coordinator::DescribeCluster).at("nodes");
+  ASSERT_EQ(nodes.size(), 3);
+  for (const Json& node : nodes) EXPECT_EQ(node.at("state"), "faulty");
+}
+
+TEST_F(KnownIssueTest, AJobWaitsForDiskSpaceThatItsRetentionWouldFree) {
+  StartCluster(3);
+  JobRequest request = CreateRequest();
+  request.keep_versions = 2;
+  for (const int version : {1, 2}) {
+    request.options.seed = version;
+    ASSERT_EQ(RunJob(request).at("version"), version);
+  }
+  FillDisks(cluster->meta_names);
+  FillDisks(cluster->worker_names);
+  request.options.seed = 3;
+  const Json status = RunJob(request);
+  EXPECT_EQ(status.at("state"), "committing");
+  EXPECT_THAT(status.value("waiting_reason", ""), HasSubstr("disk full"));
+  CallLeader(&Coordinator::DeleteVersions, "m", 1, 1);
+  EXPECT_EQ(WaitForJob(status.at("job_id")).at("state"), "committed");
+}
+
+TEST_F(KnownIssueTest, ALeaderThatIsCutOffFromTheWorkersListsAnIntactVersionAsUnreadable) {
+  StartCluster(3);
+  ASSERT_EQ(RunJob(CreateRequest()).at("state"), "committed");
+  for (const std::string& name : cluster->worker_names) {
+    cluster->links.blocked.emplace(cluster->GetLeaderName(), name);
+    cluster->links.blocked.emplace(name, cluster->GetLeaderName());
+  }
+  bool was_unreadable = false;
+  for (int poll = 0; poll < 300 && !was_unreadable; ++poll) {
+    simulator.RunFor(100ms);
+    was_unreadable =
+        CallLeader(&Coordinator::ListVersions, "m").dump().find("unreadable") != std::string::npos;
+  }
+  EXPECT_TRUE(was_unreadable);
+}
+
+TEST_F(KnownIssueTest, AnotherModelOfTheSameInputHidesTheCachedDays) {
+  StartCluster(3);
+  const auto run_night = [&](const std::string& input, int first_day) {
+    CountReusedDays("short", input, first_day + 5, 1);
+    return CountReusedDays("long", input, first_day, 6);
+  };
+  run_night("/first.files.json", 1);
+  ASSERT_EQ(run_night("/first.files.json", 2), 5);
+  EXPECT_EQ(run_night("/second.files.json", 3), 1);
+}
+
+TEST_F(KnownIssueTest, OneLostDiskMakesANightReadEveryDayAgain) {
+  StartCluster(6);
+  CountReusedDays("m", "/plays", 1, 5);
+  ASSERT_EQ(CountReusedDays("m", "/plays", 2, 5), 4);
+  CrashNode("worker-1");
+  cluster->nodes.at("worker-1").disk.Erase();
+  cluster->StartProcess("worker-1");
+  simulator.RunFor(10s);
+  EXPECT_EQ(CountReusedDays("m", "/plays", 3, 5), 0);
+}
+
+// journal/bugs/operations/fast-clock-fails-jobs.md
+TEST_F(KnownIssueTest, ALeaderWhoseClockIsAheadFailsAJobBeforeItsDeadline) {
+  struct ProcessWithClockOffset : SimulatedProcess {
+    using SimulatedProcess::SimulatedProcess;
+    int64_t GetUnixMilliseconds() const override {
+      return SimulatedProcess::GetUnixMilliseconds() + 3h / 1ms;
+    }
+  };
+  StartCluster(0);
+  JobRequest request = CreateRequest();
+  request.deadline_seconds = 7200;
+  const std::string job_id = SubmitJob(request);
+  leader_loop = std::make_unique<ProcessWithClockOffset>(simulator);
+  cluster->on_elected = [&](const std::string& name) {
+    SimulatedCluster::Process& process = *cluster->FindProcess(name);
+    process.leader.reset();
+    process.leader = std::make_unique<SimulatedCluster::Leader>(
+        cluster->etcd, *leader_loop, process.network, scenario.relay_group_count);
+  };
+  CrashNode(cluster->GetLeaderName());
+  simulator.RunFor(10s);
+  EXPECT_THAT(GetStatus(job_id).at("error").dump(), HasSubstr("the deadline of 7200 s passed"));
+}
+
+// journal/bugs/memory/small-workers-fail-job.md
+TEST_F(KnownIssueTest, ThreeAdditionalWorkersWithLittleMemoryFailAJob) {
+  scenario.memory_limit_bytes = 1 << 30;
+  StartCluster(7);
+  scenario.memory_limit_bytes = 1000;
+  JobRequest request = CreateRequest();
+  request.options.grid_size = 10;
+  for (int count = 0; count < 2; ++count)
+    cluster->StartProcess(cluster->AddNode(NodeRole::kWorker));
+  simulator.RunFor(5s);
+  ASSERT_EQ(RunJob(request).at("state"), "committed");
+  cluster->StartProcess(cluster->AddNode(NodeRole::kWorker));
+  simulator.RunFor(5s);
+  request.input.min_item_pairs = 1;  // The job cannot load the stored segments.
+  EXPECT_THAT(RunJob(request).at("error").dump(), HasSubstr("not enough memory"));
+}
+
+// journal/bugs/training/stalled-host-disk-blocks-ingest.md
+class KnownIssueStalledDiskTest : public KnownIssueTest {
+ protected:
+  // Returns the job's state 150 s after the disk of the first host has stalled during ingest.
+  Json RunJobWithStalledDisk(uint32_t workers_per_host) {
+    scenario.workers_per_host = workers_per_host;
+    scenario.max_task_delay = 100ms;
+    StartCluster(3 * workers_per_host);
+    JobRequest request = CreateRequest();
+    request.options.grid_size = 9;
+    request.options.epochs = 1;
+    const std::string job_id = SubmitJob(request);
+    simulator.RunFor(500ms);
+    EXPECT_EQ(GetStatus(job_id).at("state"), "ingesting");
+    for (uint32_t index = 0; index < workers_per_host; ++index) {
+      SimulatedCluster::Process& process = *cluster->FindProcess(cluster->worker_names[index]);
+      process.disk_executor.Pause();
+      process.loop.SetMaxTaskDelay(1000h);  // Tasks that spill block on the same disk.
+    }
+    return WaitForJob(job_id, 150s).at("state");
+  }
+};
+
+TEST_F(KnownIssueStalledDiskTest, AHostWithOneWorkerIsExcluded) {
+  EXPECT_EQ(RunJobWithStalledDisk(1), "committed");
+}
+
+TEST_F(KnownIssueStalledDiskTest, AHostWithThreeWorkersBlocksIngest) {
+  EXPECT_EQ(RunJobWithStalledDisk(3), "ingesting");
 }
 
 }  // namespace

@@ -1,0 +1,202 @@
+"""The entries of "Known issues" in README.md that need real processes.
+
+Each test asserts the correct behavior, and is a strict expected failure. Only its call of
+`check_behavior` raises KnownIssueError, so a failure of the setup still fails the test.
+"""
+# ruff: noqa: F811
+
+import contextlib
+import json
+import re
+import threading
+import time
+
+import numpy as np
+import pandas as pd
+import pytest
+from support.local_cluster import run_dsgd, run_dsgd_json, wait_until
+from support.ports import find_free_ports
+from support.s3_server import run_proxy, s3_server  # noqa: F401
+from test_memory_limit import PROCESS_MIB, get_peak_mebibytes, run_job
+
+RATINGS = b"user_id,item_id,value\n1,1,3\n1,2,4\n2,1,5\n"
+JOB_OPTIONS = ["--model=m", "--rank=4", "--epochs=1"]
+MEMORY_LIMIT_MIB = 100
+
+
+class KnownIssueError(AssertionError):
+    pass
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=KnownIssueError, reason=reason)
+
+
+def check_behavior(is_correct, observation):
+    if not is_correct:
+        raise KnownIssueError(observation)
+
+
+def get_node_state(cluster, name):
+    return {node["name"]: node["state"] for node in cluster.get_status()["nodes"]}.get(name)
+
+
+@mark_known_issue("the removal of a worker resets initial_worker_count to 0")
+def test_a_job_waits_for_the_initial_worker_count_after_workers_were_removed(start_cluster):
+    cluster = start_cluster(2, "--meta-nodes=1", "--threads=1", "--memory-limit=50MiB")
+    cluster.kill("worker-1", wipe=True)
+    wait_until(lambda: get_node_state(cluster, "worker-1") == "dead", "the timeout of worker-1")
+    cluster.run("cluster", "remove", "worker-1")
+    job_id = cluster.run_json("submit", "synthetic:ratings=30000000", "--model=m")["job_id"]
+
+    def get_outcome():
+        status = cluster.run_json("job", "status", job_id, expected_exit_code=None)
+        is_waiting = "of the cluster's 2 workers" in status.get("waiting_reason", "")
+        return status if is_waiting or status["state"] == "failed" else None
+
+    status = wait_until(get_outcome, "a lack of memory")
+    assert status["state"] != "failed" or "not enough memory" in status["error"], status
+    check_behavior(status["state"] != "failed", status["error"])
+
+
+@mark_known_issue("followers redirect to the leader, and do not forward")
+def test_a_client_that_reaches_only_followers_gets_an_answer(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--meta-nodes=3")
+    closed_address = f"127.0.0.1:{find_free_ports(1)[0]}"
+
+    def list_jobs_without_leader():
+        """Returns the CompletedProcess, or None if there was an election meanwhile."""
+        term = cluster.get_status()["term"]
+        leader_address = cluster.read_config(cluster.get_leader())["http_address"]
+        path = tmp_path / "client.json"
+        path.write_text(cluster.cluster_file.read_text().replace(leader_address, closed_address))
+        options = ["--cluster", path, "--cluster-timeout=3"]
+        result = run_dsgd("job", "list", *options, expected_exit_code=None)
+        return result if cluster.get_status()["term"] == term else None
+
+    result = wait_until(list_jobs_without_leader, "a request without an election")
+    assert result.returncode in (0, 3), result.stderr
+    check_behavior(result.returncode == 0, result.stderr)
+
+
+@mark_known_issue("the page derives 'running' from the position in the queue")
+def test_the_status_page_gives_a_job_without_workers_one_state(start_cluster):
+    cluster = start_cluster(1, "--meta-nodes=1")
+    cluster.run("cluster", "drain", "worker-0")
+    job_id = cluster.run_json("submit", "synthetic:ratings=5000", *JOB_OPTIONS)["job_id"]
+    wait_until(lambda: cluster.run_json("job", "status", job_id)["queue_position"] == 0)
+
+    def get_job_row():
+        page = cluster.request("meta-0", "/")[1].decode()
+        return re.search(rf'id="jobs-{job_id}".*?</tr>', page, re.DOTALL)
+
+    row = wait_until(get_job_row, "the job's row")[0]
+    assert "queued" in row
+    check_behavior("running" not in row, row)
+
+
+def check_peak_memory(start_cluster, *job):
+    limit = f"--memory-limit={MEMORY_LIMIT_MIB}MiB"
+    cluster = start_cluster(1, "--meta-nodes=1", "--threads=1", limit)
+    status = run_job(cluster, [*job, *JOB_OPTIONS])
+    peak_mib = get_peak_mebibytes(cluster, ["worker-0"])
+    check_behavior(peak_mib < MEMORY_LIMIT_MIB + PROCESS_MIB, (peak_mib, status["error"]))
+    assert status["state"] == "committed" or "not enough memory" in status["error"], status
+
+
+@mark_known_issue("RowFacts::cells has an entry per partition and day, outside the limit")
+def test_many_files_with_a_long_history_stay_within_the_memory_limit(start_cluster, tmp_path):
+    index = np.arange(9000)
+    rows = pd.DataFrame({"item_id": index % 500, "value": np.float32(1 + index % 5)})
+    rows["time"] = pd.to_datetime(index, unit="D", origin="2000-01-01")
+    (tmp_path / "ratings").mkdir()
+    for part in range(120):
+        users = 100 * part + index % 97
+        rows.assign(user_id=users).to_parquet(tmp_path / "ratings" / f"{part}.parquet")
+    options = ["--time-column=time", "--half-life=730d", "--until=2025-01-01"]
+    check_peak_memory(start_cluster, tmp_path / "ratings", *options)
+
+
+@mark_known_issue("each worker holds the whole list, outside the limit")
+def test_a_long_list_of_excluded_users_stays_within_the_memory_limit(start_cluster, tmp_path):
+    path = tmp_path / "deleted.txt"
+    path.write_text("".join(f"user-{user:031x}\n" for user in range(3_000_000)))
+    ratings = tmp_path / "ratings.csv"
+    ratings.write_text(f"user_id,item_id,value\na,1,3\na,2,4\nb,1,5\nuser-{0:031x},2,1\n")
+    check_peak_memory(start_cluster, ratings, "--exclude-user-file", path)
+
+
+@mark_known_issue("the text file is parsed as CSV")
+def test_the_error_for_a_text_file_beside_parquet_parts_has_no_advice_about_columns(tmp_path):
+    (tmp_path / "ratings").mkdir()
+    rows = pd.DataFrame({"user_id": [1, 1, 2], "item_id": [1, 2, 1], "value": [3, 4, 5]})
+    rows.to_parquet(tmp_path / "ratings/part-0.parquet")
+    (tmp_path / "ratings/COPYING").write_text("Copyright 2027\n\nAll rights are reserved.\n")
+    command = ["train", tmp_path / "ratings", "--output", tmp_path / "model"]
+    result = run_dsgd(*command, expected_exit_code=None)
+    check_behavior(result.returncode == 0 or "--user-column" not in result.stderr, result.stderr)
+
+
+@mark_known_issue("the listing reads the markers of all days")
+def test_planning_reads_no_commit_marker_outside_the_window(s3_server, tmp_path):
+    for day in (1, 2, 3):
+        directory, name = f"marked/day=2027-01-0{day}", f"part-00000-tid-{day}-0-c000.csv"
+        s3_server.put_object(f"{directory}/{name}", RATINGS)
+        s3_server.put_object(f"{directory}/_started_{day}", b"")
+        marker = json.dumps({"added": [name], "removed": []})
+        s3_server.put_object(f"{directory}/_committed_{day}", marker.encode())
+    paths = []
+    command = ["train", f"s3://{s3_server.bucket}/marked", "--output", tmp_path / "model"]
+    window = ["--time-column=day", "--since=2027-01-03", "--until=2027-01-04"]
+    with run_proxy(s3_server, lambda method, path: paths.append(path)) as environment:
+        assert run_dsgd_json(*command, *window, env=environment)["rating_count"] == 3
+    check_behavior(not any("_committed_1" in path for path in paths), paths)
+
+
+class StallingRelay:
+    """A `relay` for run_proxy, which stalls within the body of the first object that is read."""
+
+    def __init__(self):
+        self.first_request_lock = threading.Lock()
+        self.is_connection_closed = False
+        self.has_concurrent_request = False
+
+    def __call__(self, request, forward):
+        reply = forward()
+        if request.command != "GET" or "list-type" in request.path:
+            return reply
+        if not self.first_request_lock.acquire(blocking=False):
+            self.has_concurrent_request |= not self.is_connection_closed
+            return reply
+        body_offset = reply.index(b"\r\n\r\n") + 4
+        with contextlib.suppress(OSError):
+            request.wfile.write(reply[:body_offset])
+            # The worker's timeout and the S3 client's are both 30 s. These bytes delay only the
+            # client's, by 20 s, so that the two cannot race.
+            for offset in range(body_offset, body_offset + 200, 10):
+                request.wfile.write(reply[offset : offset + 10])
+                time.sleep(1)
+            request.rfile.read(1)
+        self.is_connection_closed = True
+        return b""
+
+
+# journal/bugs/input/stalled-s3-requests-fail-job.md
+@mark_known_issue("the worker is excluded before the S3 client's timeout")
+def test_a_stalled_s3_request_is_retried(s3_server, start_cluster, monkeypatch):
+    s3_server.put_object("stalled/a.csv", RATINGS + b"2,2,1\n" * 100)
+
+    def run_job_with_stall():
+        """Returns the status, or None if a missed heartbeat has restarted the read."""
+        relay = StallingRelay()
+        with run_proxy(s3_server, lambda method, path: None, relay=relay) as environment:
+            for name, value in environment.items():
+                monkeypatch.setenv(name, value)
+            cluster = start_cluster(1, "--meta-nodes=1")
+            status = run_job(cluster, [f"s3://{s3_server.bucket}/stalled", "--model=m"])
+            cluster.stop()
+        return None if status["state"] == "committed" and relay.has_concurrent_request else status
+
+    status = wait_until(run_job_with_stall, "a job without a restart", timeout=600)
+    assert status["state"] == "committed" or "has made no progress" in status["error"], status
+    check_behavior(status["state"] == "committed", status["error"])
