@@ -180,3 +180,22 @@ missing evidence counted as a pass, and the baseline was whichever version was n
 
 **The version's age.** Wrong guess: its recall falls like the share of the pairs that it knows. On the items that it has, it lost at most 5% in 11 days, on logs with 2% and 12% of new pairs per day, and that allowance passed
 40% of exchanged items after five days. `newest_rows` now allows 1% per day and the fourth root of that share; the root is a guess for logs whose items die within days.
+
+**Hits and launches.** A model without trends misses a recent hit, which halves its recall. So `metric_drop` takes the better of the job's scores with and without trends, and `newest_rows` the version's recall on
+older items if that is higher by a ninth. The metric of all users is expected for the job's mix of groups.
+
+### Chains of nights
+
+`bench/gate_chains.py`: 28 nights of 16,000 users at rank 32, in a window of 14 days; a third each of ratings, plays that train twice, and sampled holdouts. It has no restorations. The rules were changed after seeds 0 to 7 and after the first
+row. Nothing was tuned on the second; only the exception for a launched group came later. A loss is the largest one of all users and of any market with 300 scored users.
+
+| Seeds | Healthy nights refused | Nights after a repair refused | Damaged nights refused | Committed with a loss over 20% |
+|---|---|---|---|---|
+| 102 to 113 | 1 of 182 | 1 of 26 | 51 of 99 | 2 |
+| 201 to 212 | 0 of 162 | 2 of 29 | 35 of 107 | 20 |
+
+Every older window was refused. So was every identical rerun of a job that trains twice, since the version has trained on its held-out rows.
+
+**The goal of no harmful commit is not met.** In 15 of the 20 nights, from three chains, 20% of the items were renamed for a week, and NDCG fell by up to 97%, presumably because the trend favors the new ids. The known pairs fell by under 20%,
+and once a night has committed, the version knows the wrong ids. The limit of `unknown_rows` was 0.15 in the first row, which refused a hit on a quiet day. The number of distinct unknown items would tell a renaming from a hit, but ingest
+does not count them by group. Both refused repairs were of damage that had lasted 7 days. Also open: after a hit of over a week, ordinary nights fail `metric_drop` until one is promoted.

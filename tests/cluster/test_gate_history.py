@@ -116,6 +116,13 @@ def test_the_end_of_a_long_hit_commits(model):
     model.commit_nights(rows, [11, 12])
 
 
+@pytest.mark.xfail(strict=True, reason="the known pairs fall by less than on a quiet day")
+def test_a_few_renamed_items_are_refused(model):
+    model.commit_nights(ROWS, [10])
+    rows = replace_items(DAYS == 11, rename_ids, 0.12)
+    model.expect_refusal("unknown_rows", rows, *model.list_options(11))
+
+
 def test_exchanged_items_are_still_refused_after_the_job_has_learned_them(model, holdout):
     model.commit_nights(ROWS, [9, 10], holdout)
     rows = replace_items(DAYS > 10, permute_ids, 0.4)

@@ -17,7 +17,8 @@ With the largest market renamed, its check was skipped for "too few users".
 | Without regard to the day's rows | A hit on a weekend failed in 2 of the first 8 chains. The number is now relative to the rows of that day, or of the week before if fewer |
 | Unknown to the job | The second night has learned the wrong ids, so the pairs count as unknown if the version lacks their item |
 
-`lost_pairs` ignores the newer half of the days if they keep their row counts and no older pair is lost, since that is what a repair looks like.
+`lost_pairs` ignores the last 3 days, or the newer half if the model improves, if they keep their row counts and few older pairs are lost, since that is what a repair looks like.
+A second tester passed rows that were logged twice, once with wrong ids, so a share below 0.4 of the usual one fails by itself, except for a launched group.
 
 **Cost.** One more pass over the held-out pairs in ingest. Ids that are rewritten only in the newer half of the window, but not on the held-out day, are left to `regression`.
 
