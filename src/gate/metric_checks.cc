@@ -115,20 +115,6 @@ GateCheck CheckRefit(const QualityGate& gate, double validated_value, double val
                   GetGatedMetricName(objective), value, validated_value));
 }
 
-// The other checks compare models without their trends, since the exponent may change every night.
-GateCheck CheckTrend(const QualityGate& gate, double exponent, double value,
-                     double value_without_trends, uint64_t user_count) {
-  const Objective objective = gate.options.objective;
-  const double noise = BoundMetricNoise(objective, value_without_trends, user_count);
-  return DecideCheck(
-      {.name = "trend",
-       .threshold = std::max(*gate.limits.max_regression, std::min(noise, kMaxMetricDrop))},
-      ComputeRelativeLoss(objective, value, value_without_trends),
-      fmt::format("{} is {:.6g} at trend_exponent {}, and {:.6g} at 0; omit --trend-exponent to "
-                  "let the job choose it",
-                  GetGatedMetricName(objective), value, exponent, value_without_trends));
-}
-
 GateCheck CheckThreshold(const QualityGate& gate, double value) {
   const Objective objective = gate.options.objective;
   GateCheck check{.name = "quality_threshold", .value = value, .threshold = *gate.limits.threshold};
@@ -189,10 +175,6 @@ void AddMetricChecks(const QualityGate& gate, const DatasetSummary& dataset,
   if (has_compared_ratings) user_count = comparison->user_count;
   if (gate.limits.max_regression) {
     checks.push_back(CheckRegression(gate, dataset, comparison));
-    const double value_without_trends = progress.RemoveTrends().validation.at(name);
-    if (progress.trend_exponent > 0)
-      checks.push_back(
-          CheckTrend(gate, *progress.trend_exponent, value, value_without_trends, user_count));
     if (has_compared_ratings) checks.push_back(CheckRatingScale(gate, *comparison));
   }
   if (gate.limits.threshold) checks.push_back(CheckThreshold(gate, value));

@@ -9,6 +9,7 @@
 #include "gate/history_checks.h"
 #include "gate/input_checks.h"
 #include "gate/metric_checks.h"
+#include "gate/trend_checks.h"
 
 namespace dsgd {
 
@@ -38,6 +39,7 @@ std::vector<GateCheck> QualityGate::CheckModel(
       ComputeRelativeLoss(options.objective, comparison->value, comparison->previous_value) > 0;
   AddInputChecks(*this, dataset, is_model_worse, checks);
   AddMetricChecks(*this, dataset, progress, comparison, checks);
+  AddTrendChecks(*this, dataset, progress, checks);
   AddHistoryChecks(*this, dataset, progress, comparison, checks);
   return checks;
 }

@@ -47,7 +47,12 @@ def compute_trends(rows, has_later_rows):
     weights = ages.map({0: 16, 1: 8} | dict.fromkeys(range(2, 8), 1)).fillna(0)
     items = weights.groupby("item_id").agg(["sum", "size"])
     ratios = (items["sum"] + weights.max()) / (items["size"] * weights.mean() + weights.max())
-    return (ratios**2 + 9) / 10
+    growths = (ratios**2 + 9) / 10
+    # The typical count is that of the earlier pairs, each rounded down to 5 significant bits.
+    fractions, octaves = np.frexp(ages[ages >= 1].groupby("item_id").size().to_numpy())
+    counts = np.ldexp(np.floor(fractions * 32) / 32, octaves)
+    half_count = 4 * (counts**2).sum() / counts.sum()
+    return growths * (items["size"] + half_count) / (growths * items["size"] + half_count)
 
 
 @pytest.mark.parametrize("options", [[], ["--refit"], ["--half-life=3d", "--grid-size=7"]], ids=str)
@@ -71,7 +76,7 @@ def test_the_chosen_exponent_ranks_the_next_day_better(log, tmp_path, options):
     status = train_model(log, tmp_path / "chosen", *NIGHT, *options)[0]
     plain = train_model(log, tmp_path / "plain", *NIGHT, *options, "--trend-exponent=0")[0]
     validations = {entry["exponent"]: entry["validation"] for entry in status["trend_validations"]}
-    assert list(validations) == [0, 0.25, 0.375, 0.5, 1]
+    assert list(validations) == [step / 16 for step in [*range(15), 16, 24]]
     assert status["validation"] == validations[status["trend_exponent"]]
     assert "--early-stopping=2" in options or validations[0] == plain["validation"]
     next_day = ["--test", log, *list_night_options(LAST_DAY + ("--refit" in options), LAST_DAY + 1)]
@@ -80,6 +85,66 @@ def test_the_chosen_exponent_ranks_the_next_day_better(log, tmp_path, options):
         for name in ("chosen", "plain")
     )
     assert ndcg > 1.2 * plain_ndcg
+
+
+def test_new_releases_are_recommended_without_an_overall_gain(tmp_path):
+    check_new_releases(100_000, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/model/no-new-releases.md")
+def test_new_releases_of_a_very_large_catalog_are_recommended(tmp_path):
+    check_new_releases(5_000_000, tmp_path, "--min-item-pairs=3")
+
+
+def check_new_releases(item_count, tmp_path, *options):
+    log = f"synthetic:users=30000,items={item_count},markets=4,days=28,first_day=2027-01-01,seed=1"
+    window = ["--time-column=day", "--validation-after=2027-01-28", "--half-life=14d", *options]
+    groups = ["--user-groups", f"{log},split=groups"]
+    status = run_dsgd_json(
+        "train", log, "--objective=plays", *window, *groups, "--output", tmp_path
+    )
+    ndcg = status["validation"]["ndcg_at_10"]
+    assert status["new_items"]["validation"]["ndcg_at_10"] > ndcg / 4
+    assert ndcg > 0.98 * status["trend_validations"][0]["validation"]["ndcg_at_10"]
+    assert min(compute_group_ratios(status).values()) > 0.9
+
+
+def compute_group_ratios(status):
+    """Returns each group's NDCG@10 over that at the exponent 0."""
+    plain_groups = status.get("without_trends", status)["groups"]
+    return {
+        group["name"]: group["validation"]["ndcg_at_10"] / plain["validation"]["ndcg_at_10"]
+        for group, plain in zip(status["groups"], plain_groups, strict=True)
+    }
+
+
+def create_regional_hit_log(directory):
+    """Returns a log in which only the group "local" plays a new album, and --user-groups."""
+    rows = create_genre_log(6000, 1000, 300_000, LAST_DAY + 1)
+    generator = np.random.default_rng(2)
+    is_local = rows.user_id // 20 % 3 > 0
+    hit_shares = rows.time.dt.day.map({LAST_DAY: 0.2, LAST_DAY + 1: 0.8})
+    is_hit = is_local & (generator.random(len(rows)) < hit_shares)
+    rows.item_id = rows.item_id.mask(is_hit, 2000 + generator.integers(12, size=len(rows)))
+    users = pd.DataFrame({"user_id": range(6000)})
+    users["group"] = np.where(users.user_id // 20 % 3 > 0, "local", "other")
+    users.to_parquet(directory / "groups.parquet", index=False)
+    return rows, f"--user-groups={directory / 'groups.parquet'}"
+
+
+def test_a_hit_in_one_market_does_not_degrade_the_other(tmp_path):
+    rows, groups = create_regional_hit_log(tmp_path)
+    rows.to_parquet(tmp_path / "log", index=False)
+    ratios = compute_group_ratios(
+        train_model(tmp_path / "log", tmp_path / "model", *NIGHT, groups)[0]
+    )
+    assert ratios["local"] > 1.1 and ratios["other"] > 0.9
+
+
+def test_the_gate_refuses_an_exponent_that_harms_a_group(shared_cluster, tmp_path):
+    rows, groups = create_regional_hit_log(tmp_path)
+    options = [*list_nightly_options(LAST_DAY + 1, 10), groups, "--trend-exponent=2"]
+    GatedModel(shared_cluster, tmp_path / "log").expect_refusal("trend:other", rows, *options)
 
 
 @pytest.mark.parametrize("options", [["--refit"], SAMPLE], ids=str)

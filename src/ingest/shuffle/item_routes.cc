@@ -349,7 +349,7 @@ class RouteBuilder {
 
 void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const Partition& columns,
                const HeadSelector& head, const TrainingOptions& options, bool has_evaluation_routes,
-               const RecencySums& all_items, const Outbox& outbox) {
+               const TotalRecencySums& all_items, const Outbox& outbox) {
   const uint64_t hash_key = GetHashKey(options.seed, Side::kItems);
   const uint32_t max_hop = options.rotation == Rotation::kWholeColumn ? 1 : kMaxHopCount;
   const ListingSegments listing(items);

@@ -18,7 +18,7 @@ namespace dsgd::shuffle {
 
 void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const Partition& columns,
                const HeadSelector& head, const TrainingOptions& options, bool has_evaluation_routes,
-               const RecencySums& all_items, const Outbox& outbox);
+               const TotalRecencySums& all_items, const Outbox& outbox);
 
 // The stop of an item that has no training or added rating, and so no row.
 inline constexpr uint32_t kNoStop = UINT32_MAX;

@@ -48,18 +48,29 @@ schema::RankingMetrics RecordRanking(const TrainingOptions& options, const Datas
   const schema::SampledUsers& users = schedule.sampled_users();
   schedule.set_ranked_user_count(users.user_count());
   google::protobuf::RepeatedPtrField<schema::TrendRecord> records;
-  std::vector<std::vector<float>> ndcgs;
+  const uint32_t uniform_user_count = std::min(users.user_count(), summary.sampled_user_count);
+  std::vector<ExponentResult> results;
   for (int index = 0; index < users.trend_exponents_size(); ++index) {
-    std::vector<RankingHits> hits = ListHits(users, statistics, Relevance::kAllItems, index);
-    hits.resize(std::min(users.user_count(), summary.sampled_user_count));
+    const std::vector<RankingHits> hits = ListHits(users, statistics, Relevance::kAllItems, index);
     schema::TrendRecord& record = *records.Add();
     record.set_exponent(users.trend_exponents(index));
-    *record.mutable_ranking() = ComputeRankingMetrics(hits, summary.sampled_user_count);
-    ndcgs.push_back(ComputeUserNdcgs(hits));
+    *record.mutable_ranking() = ComputeRankingMetrics(hits, uniform_user_count);
+    results.push_back(
+        {ComputeUserNdcgs(hits), record.ranking().ndcg_at_10(),
+         ComputeRankingMetrics(ListHits(users, statistics, Relevance::kNewItems, index),
+                               uniform_user_count)
+             .ndcg_at_10()});
   }
-  if (options.early_stopping_epochs == 0 && !IsRefit(schedule))
-    TrackMetricPeak(ndcgs.at(0), CountRankedUsers(summary, /*may_be_kept=*/false), schedule);
-  const int chosen = options.trend_exponent ? records.size() - 1 : ChooseTrendExponent(ndcgs);
+  if (options.early_stopping_epochs == 0 && !IsRefit(schedule)) {
+    const std::vector<float>& ndcgs = results.at(0).user_ndcgs;
+    TrackMetricPeak({ndcgs.begin(), ndcgs.begin() + uniform_user_count},
+                    CountRankedUsers(summary, /*may_be_kept=*/false), schedule);
+  }
+  const Buffer ranked_users = Buffer::CopyFrom(statistics.ranked_users());
+  const int chosen =
+      options.trend_exponent
+          ? records.size() - 1
+          : ChooseTrendExponent(results, ranked_users.AsSpan<RankedUser>(), uniform_user_count);
   const auto format_report = [&](int index) {
     return Json(SummarizeRankedUsers(summary, users, statistics, index)).dump();
   };

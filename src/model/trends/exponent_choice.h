@@ -1,6 +1,8 @@
 // Selects the power of the trend by which a model scales its items (model/trends/item_trend.h).
 #pragma once
 
+#include <cstddef>
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -16,8 +18,18 @@ void CheckTrendExponent(const TrainingOptions& options, bool has_end);
 std::vector<double> ListTrendExponents(const TrainingOptions& options,
                                        const DatasetSummary& summary);
 
-// Returns the index of the exponent that gains most over the first one, less its standard error.
-// `ndcgs` is by exponent and then by user.
-int ChooseTrendExponent(std::span<const std::vector<float>> ndcgs);
+// The validation at one exponent.
+struct ExponentResult {
+  std::vector<float> user_ndcgs;  // By slot.
+  double ndcg = 0;
+  double new_item_ndcg = 0;
+};
+
+// Returns an index in `results`, which are by exponent. It is the lowest at which new items are
+// recommended, unless a higher one ranks significantly better. Neither may cost all users over 1%
+// or any group 10%. The first `uniform_user_count` slots are the uniform sample, and
+// `users` has the groups of the slots.
+int ChooseTrendExponent(std::span<const ExponentResult> results, std::span<const RankedUser> users,
+                        uint32_t uniform_user_count);
 
 }  // namespace dsgd

@@ -28,15 +28,21 @@ TrendLevel RoundToLevel(double trend) {
 }
 
 // One pair of `prior_weight` is added to both sides, so an item with few pairs has a trend near 1.
-TrendLevel ComputeLevel(const RecencySums& item, const RecencySums& all_items,
-                        double prior_weight) {
+TrendLevel ComputeLevel(const RecencySums& item, const RecencySums& all_items, double prior_weight,
+                        double typical_pair_count) {
   const double mean_recency = static_cast<double>(all_items.recency) /
                               static_cast<double>(std::max<uint64_t>(all_items.pair_count, 1));
   const double ratio = (static_cast<double>(item.recency) + prior_weight) /
                        (static_cast<double>(item.pair_count) * mean_recency + prior_weight);
   // Ratios below this one predict little: a hit gains few new pairs once most fans have one.
   constexpr double kWeakRatio = 3;
-  return RoundToLevel((ratio * ratio + kWeakRatio * kWeakRatio) / (1 + kWeakRatio * kWeakRatio));
+  const double growth = (ratio * ratio + kWeakRatio * kWeakRatio) / (1 + kWeakRatio * kWeakRatio);
+  // Scores rise with the pair count n about as n / (n + half_count). A hit's are already high, and
+  // multiplying them by its growth would recommend it to users of any taste.
+  constexpr double kHalfCountRatio = 4;
+  const double half_count = kHalfCountRatio * std::max(typical_pair_count, 1.0);
+  const auto count = static_cast<double>(item.pair_count);
+  return RoundToLevel(growth * (count + half_count) / (growth * count + half_count));
 }
 
 RecencySums IncludeLaterPairs(const RecencySums& sums) {
@@ -46,11 +52,12 @@ RecencySums IncludeLaterPairs(const RecencySums& sums) {
 
 }  // namespace
 
-ItemTrend ItemTrend::Compute(const RecencySums& item, const RecencySums& all_items) {
-  const TrendLevel validated = ComputeLevel(item, all_items, kLatestPairWeight);
+ItemTrend ItemTrend::Compute(const RecencySums& item, const TotalRecencySums& all_items) {
+  const TrendLevel validated =
+      ComputeLevel(item, all_items, kLatestPairWeight, all_items.typical_pair_count);
   if (all_items.later_pair_count == 0) return {validated, validated};
-  return {validated,
-          ComputeLevel(IncludeLaterPairs(item), IncludeLaterPairs(all_items), kLaterPairWeight)};
+  return {validated, ComputeLevel(IncludeLaterPairs(item), IncludeLaterPairs(all_items),
+                                  kLaterPairWeight, all_items.typical_pair_count)};
 }
 
 TrendScales::TrendScales(double exponent) {

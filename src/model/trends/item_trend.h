@@ -21,12 +21,23 @@ struct RecencySums {
   uint64_t later_pair_count = 0;  // Only those with a positive value.
 };
 
+struct TotalRecencySums : RecencySums {
+  double typical_pair_count = 0;  // The mean over the earlier pairs of their item's pair_count.
+};
+
+// The exponents from which a job chooses. New items have similar trends, so their share of the
+// lists can triple with each step, from an exponent that depends on the catalog. Only hits need
+// more than 1. The memory of a ranking grows with their number.
+inline constexpr auto kTrendExponents =
+    std::to_array<double>({0, 0.0625, 0.125, 0.1875, 0.25, 0.3125, 0.375, 0.4375, 0.5, 0.5625,
+                           0.625, 0.6875, 0.75, 0.8125, 0.875, 1, 1.5});
+
 // The trend is 2^(level / kTrendLevelsPerOctave).
 using TrendLevel = int8_t;
 inline constexpr int kTrendLevelsPerOctave = 16;
 
 struct ItemTrend {
-  static ItemTrend Compute(const RecencySums& item, const RecencySums& all_items);
+  static ItemTrend Compute(const RecencySums& item, const TotalRecencySums& all_items);
 
   TrendLevel validated = 0;  // It does not depend on the held-out rows.
   TrendLevel committed = 0;

@@ -26,7 +26,7 @@ struct ColumnRanker::Counters {
   // A candidate pair at one exponent.
   struct Counter {
     float score = 0;
-    uint32_t result_index = 0;  // In Statistics::preceding_item_counts.
+    uint16_t pair_offset = 0;  // From the user's entry in first_pair_indices.
     uint8_t exponent_index = 0;
     // A lower bound of the preceding items in all results so far. Increments may be lost.
     std::atomic<uint8_t> item_count = 0;
@@ -37,20 +37,23 @@ struct ColumnRanker::Counters {
         queries(Similarity::kPrediction, rows.GetView()),
         scales(users.trend_exponents().begin(), users.trend_exponents().end()),
         offsets(users.user_count() + 2),
+        first_pair_indices(users.user_count(), UINT32_MAX),
         top_items(users.listed_user_count() * scales.size()) {
     RequireValid(scales.size() <= kMaxTrendExponentCount, "ranking", "number of trend exponents");
-    std::vector<std::vector<CandidatePair>> candidates;
+    // The candidates are listed twice, since they take more memory than the counters.
     for (int index = 0; index < users.trend_exponents_size(); ++index) {
-      for (const CandidatePair& pair : candidates.emplace_back(ListCandidatePairs(users, index)))
+      for (const CandidatePair& pair : ListCandidatePairs(users, index)) {
         ++offsets[pair.slot + 2];
+        first_pair_indices[pair.slot] = std::min(first_pair_indices[pair.slot], pair.pair_index);
+      }
     }
     std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
     counters = std::vector<Counter>(offsets.back());
-    for (size_t index = 0; index < candidates.size(); ++index) {
-      for (const CandidatePair& pair : candidates[index]) {
+    for (int index = 0; index < users.trend_exponents_size(); ++index) {
+      for (const CandidatePair& pair : ListCandidatePairs(users, index)) {
         Counter& counter = counters[offsets[pair.slot + 1]++];
         counter.score = pair.score;
-        counter.result_index = pair.pair_index * scales.size() + index;
+        counter.pair_offset = pair.pair_index - first_pair_indices[pair.slot];
         counter.exponent_index = index;
       }
     }
@@ -62,8 +65,9 @@ struct ColumnRanker::Counters {
 
   const UnpackedRows rows;
   const QueryBatch queries;
-  const std::vector<TrendScales> scales;  // By exponent.
-  std::vector<uint32_t> offsets;          // By slot, in `counters`.
+  const std::vector<TrendScales> scales;     // By exponent.
+  std::vector<uint32_t> offsets;             // By slot, in `counters`.
+  std::vector<uint32_t> first_pair_indices;  // By slot. SetScoredPairs has kept only candidates.
   std::vector<Counter> counters;
   TopItems top_items;
 };
@@ -183,7 +187,8 @@ class ColumnRanker::Scan {
                                 [&](float score) { return score >= counter.score; });
       if (added_count > 0) {
         counter.item_count.store(previous_count + added_count, std::memory_order_relaxed);
-        char& own_count = item_counts_[counter.result_index];
+        const size_t pair_index = shared_.first_pair_indices[user.slot] + counter.pair_offset;
+        char& own_count = item_counts_[pair_index * exponent_count_ + counter.exponent_index];
         own_count = static_cast<char>(std::min(own_count + added_count, kRecallCutoff));
       }
       float& min_score = user.min_scores[counter.exponent_index];

@@ -15,7 +15,7 @@
 
 namespace dsgd {
 
-inline constexpr size_t kMaxTrendExponentCount = 5;
+inline constexpr size_t kMaxTrendExponentCount = kTrendExponents.size();
 using ExponentFloats = std::array<float, kMaxTrendExponentCount>;
 
 // Returns ItemTrend::validated, or 0 if the stripe has no trends.

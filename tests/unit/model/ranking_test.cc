@@ -207,7 +207,7 @@ TEST(TrendTest, ScalesArePowersOfTheTrend) {
 }
 
 TEST(TrendTest, OnlyTheCommittedTrendHasTheLaterPairs) {
-  const RecencySums all_items = {1'000'000, 500'000, 30'000};
+  const TotalRecencySums all_items = {{1'000'000, 500'000, 30'000}, 1e12};
   const ItemTrend average = ItemTrend::Compute({1000, 500, 30}, all_items);
   EXPECT_EQ(average.validated, 0);
   EXPECT_EQ(average.committed, 0);
@@ -215,13 +215,70 @@ TEST(TrendTest, OnlyTheCommittedTrendHasTheLaterPairs) {
   EXPECT_EQ(released.validated, 0);
   EXPECT_EQ(released.committed, 78);  // 16 log2(((16 / 0.951)^2 + 9) / 10)
   EXPECT_EQ(ItemTrend::Compute({1'000'000, 0, 0}, all_items).validated, -2);
-  EXPECT_EQ(ItemTrend::Compute({1000, 8000, 0}, {1'000'000, 8000, 0}).validated, INT8_MAX);
+  EXPECT_EQ(ItemTrend::Compute({1000, 8000, 0}, {{1'000'000, 8000, 0}, 1e12}).validated, INT8_MAX);
 }
 
-TEST(TrendTest, ChoosesNoExponentWhoseGainIsNoise) {
-  using Ndcgs = std::vector<std::vector<float>>;
-  EXPECT_EQ(ChooseTrendExponent(Ndcgs{{0, 0, 1, 0}, {1, 1, 0, 0}}), 0);
-  EXPECT_EQ(ChooseTrendExponent(Ndcgs{{0, 0, 1, 0}, {0.2, 0.2, 1, 0.2}, {1, 1, 0, 0}}), 1);
+TEST(TrendTest, AHitHasALowerTrendThanARareItemOfTheSameAge) {
+  const TotalRecencySums all_items = {{1'000'000, 500'000, 0}, 1000};
+  EXPECT_GT(ItemTrend::Compute({100, 800, 0}, all_items).validated, 3 * kTrendLevelsPerOctave);
+  EXPECT_LT(ItemTrend::Compute({4000, 32'000, 0}, all_items).validated, kTrendLevelsPerOctave);
+}
+
+// Chooses among exponents for 10,000 users, each with the NDCG 0.1 at the exponent 0. Group 0 has
+// the first half, and each other group 5 users.
+class ExponentChoiceTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kUserCount = 10'000;
+
+  ExponentChoiceTest() { AddExponent(0, 0, 0); }
+
+  // The gains are shares of the NDCG. `noise` is added to half of the users of group 0, and
+  // subtracted from the others.
+  void AddExponent(double first_group_gain, double other_gain, double new_item_ndcg,
+                   double noise = 0) {
+    ExponentResult& result = results_.emplace_back();
+    for (uint32_t slot = 0; slot < kUserCount; ++slot) {
+      const double gain =
+          slot < kUserCount / 2 ? first_group_gain + (slot % 2 == 0 ? noise : -noise) : other_gain;
+      result.ndcg += result.user_ndcgs.emplace_back(0.1 * (1 + gain)) / kUserCount;
+    }
+    result.new_item_ndcg = new_item_ndcg;
+  }
+
+  int ChooseIndex() const {
+    std::vector<RankedUser> users;
+    users.reserve(kUserCount);
+    for (uint32_t slot = 0; slot < kUserCount; ++slot)
+      users.push_back({.slot = slot, .group = slot < kUserCount / 2 ? 0 : slot / 5});
+    return ChooseTrendExponent(results_, users, kUserCount);
+  }
+
+  std::vector<ExponentResult> results_;
+};
+
+TEST_F(ExponentChoiceTest, TakesTheLowestThatRanksNewItemsEvenWithoutAGain) {
+  for (const double new_item_ndcg : {0.0, 0.02, 0.06, 0.2}) AddExponent(0, -0.01, new_item_ndcg);
+  EXPECT_EQ(ChooseIndex(), 3);
+}
+
+TEST_F(ExponentChoiceTest, StopsBeforeAnOverallLoss) {
+  AddExponent(-0.005, -0.005, 0.001);
+  AddExponent(-0.03, -0.03, 0.06);
+  EXPECT_EQ(ChooseIndex(), 1);
+}
+
+TEST_F(ExponentChoiceTest, TakesAHigherOneOnlyForASignificantGain) {
+  AddExponent(0.01, 0, 0, /*noise=*/0.9);
+  EXPECT_EQ(ChooseIndex(), 0);
+  AddExponent(0.1, 0, 0, /*noise=*/0.9);
+  EXPECT_EQ(ChooseIndex(), 2);
+}
+
+TEST_F(ExponentChoiceTest, RejectsAGainAtTheCostOfOtherGroups) {
+  AddExponent(0.1, 0, 0.06);
+  AddExponent(-0.2, 1, 0.5);
+  AddExponent(1, -0.2, 0.5);
+  EXPECT_EQ(ChooseIndex(), 1);
 }
 
 }  // namespace

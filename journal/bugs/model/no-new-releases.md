@@ -1,0 +1,35 @@
+# With defaults, no new release was recommended
+
+**Found by** the project's own runs: the exponent was 0 on all three nights at 400M users, and on two of four at 8M. At 400M, exponents up to 0.5 changed nothing, and 1 lost 95%.
+
+**Cause.** All items of one age have about the same trend, so they enter the lists together, once their scale exceeds the ratio of an old hit's score to a release's. That ratio depends on the catalog, and not on the number of users.
+The useful range of exponents is narrow, and the five that were tried missed it: it is 0.11 to 0.29 at 1.5M users and 225,000 items, and above 0.75 with 5M users and 30M items, which reproduces the large run. Within that range the overall gain is about 1%, which the choice took for noise.
+
+**Fix.** The job validates 17 exponents in the same scan. It takes the lowest at which new items have half the overall NDCG@10, unless that loses 1% overall or 10% in a group, and then the last one before. It goes higher only for a gain of two standard errors.
+
+**Cost.** A ranking's results are 3.4 times as large. Its counters were made smaller in return, but with 10,000 very active users a worker's peak still rose from 208 MiB to PEAK.
+
+**Tests.** `test_new_releases_are_recommended_without_an_overall_gain` in `tests/cluster/test_trends.py`, and `ExponentChoiceTest`.
+
+## Results
+
+The committed model on the next day, with 100 draws of that day for each of 8,000 users. The logs have 16 markets, which the job was given. NDCG@10 is relative to the exponent 0, and that of new items to the overall one.
+
+RESULTS
+
+## Still open: catalogs with more items than users
+
+The goal was a quarter of the overall NDCG@10 for new items, at a loss of 2% overall and 10% in any market. With 5M users and 30M items, a quarter costs about 20% overall with every scale that was tried.
+The generator spreads a fixed share of the plays over more releases as the catalog grows. At 60M items, a genre's best release is by calculation about 1/15 as likely as its best old track, so a correct ranking has none in the top 10.
+`test_new_releases_of_a_very_large_catalog_are_recommended` is an expected failure.
+
+Small markets have flat scores, so new items fill their lists first. With 1.5M users and items, two markets had 88% and 100% new items when the largest had none. Their samples of about 1,000 users cannot show a loss of 30%, and a sampled holdout favors new items, whose vectors have learned the validated day.
+So an exponent must now prove that a group loses little. Without `--user-groups`, only the overall limit protects such markets.
+
+| Tried in an emulation, on logs of 50,000 to 5M users | Result |
+|---|---|
+| Only new items; other weights of the ages; larger priors; less scale for rare items | At best the same |
+| Saturation by the item's norm, by its penalty in the loss, or by the users' energy along it | At most a little better for small markets |
+| Saturation by the item's highest score among 8,000 users, 300 of each small market | With 1.5M users and items: new items 0.78, worst market 0.98, and an exponent near 1 at every size. Those users were also the evaluated ones |
+| The same among 2,048 other, uniformly drawn users | New items 0.35, worst market 0.68. The ranking's whole sample may do better, but the committing pass lacks its rows |
+| Limiting the share of users whose list is mostly replaced | It does not tell harmful exponents from harmless ones |
