@@ -23,6 +23,7 @@ def create_market(first_id, user_count, item_count, hit_share):
 
 def test_markets_beside_200_million_plays_get_their_own_tracks(tmp_path):
     markets = [(MARKET_ID_STEP, 8000, 1500, 0), (2 * MARKET_ID_STEP, 40_000, 8000, 0.02)]
+    markets.append((3 * MARKET_ID_STEP, 200_000, 40_000, 0))
     plays = pd.concat(create_market(*market) for market in markets).drop_duplicates()
     plays.to_parquet(tmp_path / "plays.parquet", index=False)
     inputs, model = ["synthetic:ratings=201000000", tmp_path / "plays.parquet"], tmp_path / "model"
@@ -35,5 +36,13 @@ def test_markets_beside_200_million_plays_get_their_own_tracks(tmp_path):
     ranking = pd.read_parquet(tmp_path / "ranking").explode("items")
     user_markets = ranking["id"] // MARKET_ID_STEP
     own_shares = (ranking["items"] // MARKET_ID_STEP == user_markets).groupby(user_markets).mean()
-    assert len(own_shares) == 2
-    assert own_shares.min() >= 0.8
+    assert len(own_shares) == len(markets)
+    assert own_shares.loc[:2].min() >= 0.8
+    assert own_shares.loc[3] >= 0.4  # Each of its tracks has 1 in 800 of its users.
+
+
+def test_rounded_random_items_give_a_cluster_the_same_model(shared_cluster, tmp_path):
+    job = ["synthetic:ratings=500000", "--objective=plays", "--rank=24", "--epochs=5"]
+    job.append("--item-precision=compact")
+    status = shared_cluster.run_json("submit", *job, "--model=rounded-items", "--wait")
+    assert status["digest"] == run_dsgd_json("train", *job, "--output", tmp_path)["digest"]

@@ -8,7 +8,7 @@ A market without hits starts with a quarter of the energy, and two item epochs d
 
 **Fix.** Equal norms, as before, and users that are scaled to 0.2 instead of 0.3 for the first item epoch. That market now has 93%, and 94% with seven epochs.
 
-**Test.** `tests/cluster/test_regional_market.py` now has that market too.
+**Test.** `tests/cluster/test_regional_market.py` now has that market too. The gap to full precision below had [a second cause](rounded-random-items.md).
 
 ## Options
 

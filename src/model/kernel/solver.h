@@ -61,6 +61,9 @@ struct SolverParameters {
   // least min_item_width (model/epochs/users/item_table.h). The unit is 0 for full precision.
   float item_width_unit = 0;
   uint32_t min_item_width = 2;
+  // Set if the compact items are random. The epoch then replaces them by rows that 1 bit represents
+  // exactly: the users would otherwise contain rounding errors that self_weights cannot cancel.
+  bool rounds_items_to_signs = false;
 
   // Returns the part of the item's penalty_k that is the same for all k.
   float GetItemRegularization(const RowState& item) const {

@@ -314,6 +314,7 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
     const bool is_last =
         static_cast<uint32_t>(schedule.history_size()) + 1 >= schedule.epochs_planned();
     solver.min_item_width = is_last ? 1 : 2;
+    solver.rounds_items_to_signs = is_short && epoch_count == 0;
   }
   return {.solver = std::move(solver)};
 }

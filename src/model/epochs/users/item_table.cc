@@ -9,6 +9,7 @@
 
 #include "base/simd_targets.h"
 #include "base/validation.h"
+#include "model/rows/row_math.h"
 
 #ifndef DSGD_ITEM_TABLE_TYPES
 #define DSGD_ITEM_TABLE_TYPES
@@ -147,6 +148,23 @@ Buffer PackItemsOnTarget(const SolverParameters& parameters, std::span<const std
   return writer.Finish();
 }
 
+void RoundItemsToSignsOnTarget(const SolverParameters& parameters, std::span<std::byte> rows) {
+  const RowLayout layout(parameters.rank);
+  const std::vector<float> scales = ComputeInverseSqrtPenalties(parameters);
+  HWY_ALIGN float factors[kMaxRank];
+  for (size_t offset = 0; offset < rows.size(); offset += layout.row_bytes) {
+    WhitenRow(layout, &rows[offset], scales.data(), factors);
+    const float magnitude = std::sqrt(ComputeDotProduct(factors, factors, layout.padded_rank) /
+                                      static_cast<float>(layout.padded_rank));
+    for (size_t k = 0; k < layout.padded_rank; ++k)
+      factors[k] = factors[k] < 0 ? -magnitude : magnitude;
+    MixFactors(factors, layout.padded_rank, /*is_inverse=*/true);
+    for (size_t k = 0; k < layout.padded_rank; ++k)
+      factors[k] = k < layout.rank ? factors[k] / scales[k] : 0;
+    PackFactors(layout, kSolverRangeSide, factors, 1, &rows[offset]);
+  }
+}
+
 // Returns one bit for each lane, from bit `first` on.
 template <typename Tag>
 HWY_INLINE hn::Mask<Tag> LoadBits(Tag tag, const void* bits, size_t first) {
@@ -261,8 +279,13 @@ PackedItems ParseItems(const SolverParameters& parameters, const Buffer& packed)
 
 }  // namespace
 
+HWY_EXPORT(RoundItemsToSignsOnTarget);
 HWY_EXPORT(PackItemsOnTarget);
 HWY_EXPORT(UnpackItemsOnTarget);
+
+void RoundItemsToSigns(const SolverParameters& parameters, std::span<std::byte> item_rows) {
+  HWY_DYNAMIC_DISPATCH(RoundItemsToSignsOnTarget)(parameters, item_rows);
+}
 
 Buffer PackItems(const SolverParameters& parameters, std::span<const std::byte> item_rows) {
   return HWY_DYNAMIC_DISPATCH(PackItemsOnTarget)(parameters, item_rows);

@@ -39,6 +39,7 @@ inline bool HasCompactItems(const SolverParameters& parameters) {
 
 inline uint32_t GetItemWidth(const SolverParameters& parameters, const RowState& item) {
   if (!HasCompactItems(parameters)) return kFullItemWidth;
+  if (parameters.rounds_items_to_signs) return 1;
   const float ratio = item.GetInverseSqrtCount() * parameters.item_width_unit;
   const uint32_t exponent = std::bit_cast<uint32_t>(ratio) >> 23;
   return std::clamp(127 - std::min(exponent, 127U), parameters.min_item_width,
@@ -53,6 +54,9 @@ constexpr size_t GetItemTableRowBytes(size_t padded_rank, bool is_compact) {
 inline size_t GetItemTableRowBytes(const SolverParameters& parameters) {
   return GetItemTableRowBytes(PadToGroups(parameters.rank), HasCompactItems(parameters));
 }
+
+// Gives all whitened factors of each row the same magnitude, and keeps their signs and their norm.
+void RoundItemsToSigns(const SolverParameters& parameters, std::span<std::byte> item_rows);
 
 // Returns the packed form of `item_rows`, with the widths that `parameters` give them.
 Buffer PackItems(const SolverParameters& parameters, std::span<const std::byte> item_rows);
