@@ -5,9 +5,9 @@
 **Cause.** All items of one age have about the same trend, so they enter the lists together, once their scale exceeds the ratio of an old hit's score to a release's. That ratio depends on the catalog, and not on the number of users.
 The useful range of exponents is narrow, and the five that were tried missed it: it is 0.11 to 0.29 at 1.5M users and 225,000 items, and above 0.75 with 5M users and 30M items, which reproduces the large run. Within that range the overall gain is about 1%, which the choice took for noise.
 
-**Fix.** The job validates 17 exponents in the same scan. It takes the lowest at which new items have half the overall NDCG@10, unless that loses 1% overall or 10% in a group, and then the last one before. It goes higher only for a gain of two standard errors.
+**Fix.** The job validates 17 exponents in the same scan. It takes the lowest at which new items have half the overall NDCG@10, among those that lose under 1% overall and 10% in each group, or else the highest of those. It goes higher only for a gain of two standard errors.
 
-**Cost.** A ranking's results are 3.4 times as large. Its counters were made smaller in return, but with 10,000 very active users a worker's peak still rose from 208 MiB to PEAK.
+**Cost.** A ranking's results are 3.4 times as large. Its counters were made smaller in return, but with 10,000 very active users a worker's peak still rose from 208 MiB to 242 to 252.
 
 **Tests.** `test_new_releases_are_recommended_without_an_overall_gain` in `tests/cluster/test_trends.py`, and `ExponentChoiceTest`.
 
@@ -15,7 +15,15 @@ The useful range of exponents is narrow, and the five that were tried missed it:
 
 The committed model on the next day, with 100 draws of that day for each of 8,000 users. The logs have 16 markets, which the job was given. NDCG@10 is relative to the exponent 0, and that of new items to the overall one.
 
-RESULTS
+| Users, items; one run each | Exponent | Overall | New items | Worst market |
+|---|---|---|---|---|
+| 30,000, 4,000 | .5 | 1.02 | 0.50 | 0.99 |
+| 150,000, 20,000 | .375 | 1.02 | 1.00 | 0.96 |
+| 500,000, 67,000 | .375 | 1.07 | 2.17 | 0.99 |
+| 1.5M, 200,000 | .1875 | 1.03 | 1.07 | 1.00 |
+| 1.5M, 1.5M | .3125 | 1.00 | **0.05** | **0.86** |
+
+Only the last log was used for tuning.
 
 ## Still open: catalogs with more items than users
 
@@ -24,7 +32,7 @@ The generator spreads a fixed share of the plays over more releases as the catal
 `test_new_releases_of_a_very_large_catalog_are_recommended` is an expected failure.
 
 Small markets have flat scores, so new items fill their lists first. With 1.5M users and items, two markets had 88% and 100% new items when the largest had none. Their samples of about 1,000 users cannot show a loss of 30%, and a sampled holdout favors new items, whose vectors have learned the validated day.
-So an exponent must now prove that a group loses little. Without `--user-groups`, only the overall limit protects such markets.
+So an exponent must now prove that a group loses little. With one standard error, a market of that log still lost 37%; with two, ordinary logs stopped at new items of 0.08. Without `--user-groups`, only the overall limit protects such markets.
 
 | Tried in an emulation, on logs of 50,000 to 5M users | Result |
 |---|---|

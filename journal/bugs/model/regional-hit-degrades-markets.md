@@ -6,7 +6,7 @@
 
 **Fix.**
 - The trend saturates with the item's pair count. That also bounds a hit of the held-out day, which no validation sees.
-- An exponent is rejected unless each group, and all users outside each group, lose under 10% with two standard errors added. The second rule covers markets that are too small to judge alone.
+- An exponent is rejected unless each group, and all users outside each group, lose under 10% with 1.5 standard errors added. The second rule covers markets that are too small to judge alone.
 - The check `trend:GROUP` compares each group's served metric with that at the exponent 0. It matters for an explicit exponent.
 
 In the tester's case the exponent is now 0.5, the other markets have 1.00 of their NDCG (0.95 to 1.10 singly), and none of their entries is the album.

@@ -32,8 +32,8 @@ struct PairedSums {
 // new items have replaced all others, but their standard error is then large too.
 bool IsGroupLossBounded(const PairedSums& sums) {
   constexpr double kMaxGroupLoss = 0.1;
-  constexpr double kToleratedNdcgSum = 0.5;  // A hit or two, which tiny groups lose by chance.
-  return 2 * sums.GetStandardError() - sums.gain <=
+  constexpr double kToleratedNdcgSum = 1;  // A few hits, which tiny groups lose by chance.
+  return 1.5 * sums.GetStandardError() - sums.gain <=
          kMaxGroupLoss * sums.reference + kToleratedNdcgSum;
 }
 
@@ -90,10 +90,11 @@ int ChooseTrendExponent(std::span<const ExponentResult> results, std::span<const
   const bool can_rank_new_items = std::ranges::any_of(
       results, [](const ExponentResult& result) { return result.new_item_ndcg > 0; });
   size_t lowest = 0;
-  while (can_rank_new_items && lowest + 1 < results.size() &&
-         results[lowest].new_item_ndcg < kNewItemNdcgRatio * results[lowest].ndcg &&
-         is_acceptable(lowest + 1)) {
-    ++lowest;
+  // Noise can reject one exponent, so a rejection does not end the search.
+  for (size_t index = 1; can_rank_new_items && index < results.size() &&
+                         results[lowest].new_item_ndcg < kNewItemNdcgRatio * results[lowest].ndcg;
+       ++index) {
+    if (is_acceptable(index)) lowest = index;
   }
   size_t best = lowest;
   double best_gain = 0;
