@@ -253,14 +253,17 @@ def test_a_damaged_trend_scale_is_detected(log, tmp_path):
 @pytest.mark.parametrize("method", [[], SAMPLE[1:]], ids=str)
 def test_the_gate_compares_models_without_their_trends(shared_cluster, tmp_path, method):
     rows = create_release_log()
-    checks = []
+    checks, drops = [], []
     for exponents in ([0, 0, 0], [1, 0, 0.5]):
         model = GatedModel(shared_cluster, tmp_path / "log")
         for day, exponent in enumerate(exponents, 12):
             options = [*list_nightly_options(day, 10), *method, f"--trend-exponent={exponent}"]
             status = model.commit(rows, *options, "--epochs=4")
-        checks.append([c for c in status["checks"] if c["name"] not in ("trend", "refit")])
+        served_names = ("trend", "refit", "metric_drop")
+        checks.append([c for c in status["checks"] if c["name"] not in served_names])
+        drops.append(get_check(status, "metric_drop")["value"])
     assert checks[0] == checks[1]
+    assert drops[1] <= drops[0]  # The job counts with its trends where they help.
     assert get_check(status, "regression")["outcome"] == "passed"
     assert get_check(status, "trend")["value"] < -0.2
 

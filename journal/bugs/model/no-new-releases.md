@@ -21,6 +21,7 @@ The committed model on the next day, with 100 draws of that day for each of 8,00
 | 150,000, 20,000 | .375 | 1.02 | 1.00 | 0.96 |
 | 500,000, 67,000 | .375 | 1.07 | 2.17 | 0.99 |
 | 1.5M, 200,000 | .1875 | 1.03 | 1.07 | 1.00 |
+| 5M, 667,000 | .125 | 1.01 | **0.17** | 1.00 |
 | 1.5M, 1.5M | .3125 | 1.00 | **0.05** | **0.86** |
 
 Only the last log was used for tuning.
