@@ -6,6 +6,8 @@
 The useful range of exponents is narrow, and the five that were tried missed it: it is 0.11 to 0.29 at 1.5M users and 225,000 items, and above 0.75 with 5M users and 30M items, which reproduces the large run. Within that range the overall gain is about 1%, which the choice took for noise.
 
 **Fix.** The job validates 17 exponents in the same scan. It takes the lowest at which new items have half the overall NDCG@10, among those that lose under 1% overall and 10% in each group, or else the highest of those. It goes higher only for a gain of two standard errors.
+If new items stay under a tenth of the overall NDCG@10, it starts from 0. Without that rule, [a catalog of 3.6M items](../../measurements/fixes-on-machines.md) cost the worst market up to 7% and recommended no new item.
+It exceeds 1 only for such a gain. With 20,000 users, new items had just under half at 1, and noise then admitted 1.5, which lost 8 and 14% on the next day (two seeds); 1 gained 2% and lost 2%.
 
 **Cost.** A ranking's results are 3.4 times as large. Its counters were made smaller in return, but with 10,000 very active users a worker's peak still rose from 208 MiB to 242 to 252.
 
@@ -24,7 +26,7 @@ The committed model on the next day, with 100 draws of that day for each of 8,00
 | 5M, 667,000 | .125 | 1.01 | **0.17** | 1.00 |
 | 1.5M, 1.5M | .3125 | 1.00 | **0.05** | **0.86** |
 
-Only the last log was used for tuning.
+Only the last log was used for tuning. The table precedes the rule of a tenth, which is meant for cases like its last row.
 
 ## Still open: catalogs with more items than users
 

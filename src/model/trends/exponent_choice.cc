@@ -87,15 +87,17 @@ int ChooseTrendExponent(std::span<const ExponentResult> results, std::span<const
   };
   // The new items' NDCG counts only their own pairs, which are a small part of all.
   constexpr double kNewItemNdcgRatio = 0.5;
-  const bool can_rank_new_items = std::ranges::any_of(
-      results, [](const ExponentResult& result) { return result.new_item_ndcg > 0; });
+  constexpr double kMinUsefulRatio = 0.1;
   size_t lowest = 0;
   // Noise can reject one exponent, so a rejection does not end the search.
-  for (size_t index = 1; can_rank_new_items && index < results.size() &&
+  for (size_t index = 1; index < results.size() &&
                          results[lowest].new_item_ndcg < kNewItemNdcgRatio * results[lowest].ndcg;
        ++index) {
-    if (is_acceptable(index)) lowest = index;
+    // An exponent above 1 overstates the trend, so only a gain in all users' NDCG justifies it.
+    if (results[index].exponent <= 1 && is_acceptable(index)) lowest = index;
   }
+  // An exponent that recommends next to no new items would only cost the groups their tolerance.
+  if (results[lowest].new_item_ndcg < kMinUsefulRatio * results[lowest].ndcg) lowest = 0;
   size_t best = lowest;
   double best_gain = 0;
   for (size_t index = lowest + 1; index < results.size(); ++index) {

@@ -23,6 +23,7 @@ struct ExponentResult {
   std::vector<float> user_ndcgs;  // By slot.
   double ndcg = 0;
   double new_item_ndcg = 0;
+  double exponent = 0;
 };
 
 // Returns an index in `results`, which are by exponent. It is the lowest at which new items are

@@ -262,8 +262,21 @@ TEST_F(ExponentChoiceTest, TakesTheLowestThatRanksNewItemsEvenWithoutAGain) {
 }
 
 TEST_F(ExponentChoiceTest, StopsBeforeAnOverallLoss) {
+  AddExponent(-0.005, -0.005, 0.02);
+  AddExponent(-0.03, -0.03, 0.06);
+  EXPECT_EQ(ChooseIndex(), 1);
+}
+
+TEST_F(ExponentChoiceTest, AcceptsNoLossForNextToNoNewItems) {
   AddExponent(-0.005, -0.005, 0.001);
   AddExponent(-0.03, -0.03, 0.06);
+  EXPECT_EQ(ChooseIndex(), 0);
+}
+
+TEST_F(ExponentChoiceTest, ExceedsOneOnlyForAGain) {
+  AddExponent(0, 0, 0.04);
+  AddExponent(-0.005, -0.005, 0.3);
+  results_.back().exponent = 1.5;
   EXPECT_EQ(ChooseIndex(), 1);
 }
 
