@@ -16,8 +16,11 @@ void PollDeparture(EventLoop& loop, const CoordinatorLink& link, TimePoint deadl
   if (link.HasLease()) leased_at = loop.GetTime();
   if (link.MayExit()) {
     spdlog::info("exiting: nothing remains that a staying node could receive");
-  } else if (link.IsCoordinatorAbsent() || loop.GetTime() - leased_at > kLeaderTimeout) {
+  } else if (link.IsCoordinatorAbsent()) {
     spdlog::warn("exiting without a handover, since there is no coordinator");
+  } else if (loop.GetTime() - leased_at > kLeaderTimeout) {
+    spdlog::warn("exiting without a handover, since no leader has answered for {:.0f} s",
+                 ToSeconds(kLeaderTimeout));
   } else if (loop.GetTime() >= deadline) {
     spdlog::warn("exiting: shutdown_grace_seconds has passed before the handover ended");
   } else {

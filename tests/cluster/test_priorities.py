@@ -203,3 +203,16 @@ def test_the_versions_show_the_options_in_which_they_differ(shared_cluster):
     ]
     versions = shared_cluster.run_json("model", "versions", "rates")
     assert [version["options"]["rank"] for version in versions] == [16] * 3
+
+
+def test_a_passed_job_keeps_its_warm_start_through_a_promotion(start_cluster):
+    cluster = start_cluster(1, "--meta-nodes=1")
+    job = ["submit", "synthetic:ratings=20000", "--rank=4", "--validation-fraction=0.1"]
+    cluster.run(*job, "--model=base", "--epochs=1", "--wait")
+    long_job = cluster.run_json(*job, "--model=other", "--epochs=10000", "--priority=1")
+    trial = cluster.run_json(*job, "--model=trial", "--epochs=1", "--warm-start=base")
+    urgent = ["--model=base", "--epochs=2", "--priority=2", "--quality-threshold=0", "--wait"]
+    refused = cluster.run_json(*job, *urgent, expected_exit_code=1)
+    cluster.run("model", "promote", "base", "--job", refused["job_id"])
+    cluster.run("job", "cancel", long_job["job_id"])
+    assert cluster.run_json("job", "wait", trial["job_id"])["warm_start"]["version"] == 1

@@ -226,8 +226,8 @@ JobQueue::Job& JobQueue::AddJob(QueuedJob record) {
   return job;
 }
 
-// Before `writer` commits a version, the earlier jobs that it has passed reserve the newest one,
-// from which they would have started in the order of submission.
+// Before `writer` stores a version or a candidate, the earlier jobs that it has passed reserve the
+// newest one, from which they would have started in the order of submission.
 void JobQueue::ReserveWarmStarts(const Job& writer) {
   const ModelVersion* newest = versions_.FindNewest(writer.request.model);
   std::vector<MetaWrite> writes;
@@ -503,13 +503,13 @@ void JobQueue::StoreModel(const JobRunResult& result, JobStatus status) {
   }
   CheckRecordBytes("the model's description",
                    VersionCatalog::GetStoredBytes(candidate.version) + CountStatusBytes(status));
+  ReserveWarmStarts(job);
   std::vector<MetaWrite> writes;
   if (result.gate_refusal) {
     versions_.GetCandidates().AddCandidate(std::move(candidate), writes);
     return FinishJob(job, status, std::move(writes),
                      {{"state", "available"}, {"digest", metadata.digest}});
   }
-  ReserveWarmStarts(job);
   const ModelVersion& version =
       versions_.AddVersion(std::move(candidate.version), candidate.keep_versions, writes);
   if (candidate.publication) transfers_.AddJobPublication(version, *candidate.publication, writes);
