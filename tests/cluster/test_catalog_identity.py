@@ -199,16 +199,25 @@ def count_other_holders(cluster, blob):
     return sum(path.name == blob.name and path != blob for path in cluster.list_worker_blobs())
 
 
-def test_an_upgraded_worker_is_drained_once_its_unknown_shards_have_moved(create_cluster, tmp_path):
+@pytest.mark.parametrize("deletes_during_drain", [False, True])
+def test_an_upgraded_worker_is_drained_once_its_unknown_shards_have_moved(
+    create_cluster, tmp_path, deletes_during_drain
+):
     cluster = create_cluster()
     first_blobs, _ = prepare_upgrade_with_old_backup(cluster, tmp_path)
     blobs = set(cluster.get_data_directory("worker-0").glob("blobs/*.blob"))
+    assert blobs - first_blobs
     cluster.worker_count = 4
     with cluster:
+        if deletes_during_drain:
+            cluster.run("cluster", "drain", "worker-0")
+            cluster.run("model", "delete", "m", "--all")
+            blobs -= first_blobs
         drain_worker(cluster, "worker-0")
         assert all(count_other_holders(cluster, blob) >= 3 for blob in blobs)
 
-        cluster.run("model", "delete", "m", "--all")
+        if not deletes_during_drain:
+            cluster.run("model", "delete", "m", "--all")
         wait_until(lambda: first_blobs.isdisjoint(cluster.list_worker_blobs()), "the deletion")
 
 

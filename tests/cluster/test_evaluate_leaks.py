@@ -100,3 +100,11 @@ def test_a_window_without_test_rows_is_named_as_the_cause(log, tmp_path):
     inputs = ["--train", tmp_path / "log", "--test", tmp_path / "later", SPLIT[0]]
     error = run_dsgd(*evaluate, *inputs, f"--until={LAST_DAY}", expected_exit_code=1).stderr
     assert "--since and --until select the rows of --test too" in error
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its pairs are not sampled")
+def test_a_refitted_validation_file_is_refused_without_times(log, tmp_path):
+    evaluate = train(tmp_path, tmp_path / "earlier", "--validation", tmp_path / "later", "--refit")
+    inputs = ["--train", tmp_path / "earlier", "--test", tmp_path / "later"]
+    if run_dsgd(*evaluate, *inputs, expected_exit_code=None).returncode == 0:
+        pytest.fail("evaluate has scored trained rows")

@@ -236,7 +236,7 @@ def test_the_metric_is_compared_with_the_median_of_equally_validated_versions(mo
     model.commit(rows, "--objective=plays", "--validation-fraction=0.3")
     status = model.commit(rows, *options, "--max-regression=0.5")
     expected = 1 - status["validation"]["recall_at_20"] / np.median(metrics)
-    assert get_check(status, "metric_drop")["value"] == pytest.approx(expected, abs=1e-4)
+    assert get_check(status, "metric_drop")["value"] == pytest.approx(expected, abs=2e-5)
 
 
 @pytest.mark.parametrize(

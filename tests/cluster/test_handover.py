@@ -136,8 +136,9 @@ def test_a_second_signal_ends_the_handover(start_cluster, number):
 
 
 def test_the_grace_period_ends_the_handover(start_cluster):
-    _, process = start_blocked_handover(start_cluster, shutdown_grace_seconds=2)
+    cluster, process = start_blocked_handover(start_cluster, shutdown_grace_seconds=2)
     wait_for_exit([process])
+    assert "shutdown_grace_seconds has passed" in cluster.read_log("worker-0")
 
 
 def test_the_default_of_release_0_6_0_sets_no_timeout(start_cluster):
@@ -162,7 +163,7 @@ def test_a_replacement_is_ready_once_its_predecessors_shards_have_three_copies(s
     _, shards = commit_version(cluster)
     names = cluster.list_nodes("worker")
     for name in names:
-        preempt(cluster, [name])
+        cluster.kill(name, wipe=True)
         cluster.restart_node(name)
         wait_until(lambda name=name: cluster.request(name, "/health/ready")[0] == 200, "readiness")
         assert count_fewest_copies(cluster, shards, cluster.list_nodes()) >= 3

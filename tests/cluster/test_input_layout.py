@@ -68,8 +68,10 @@ def test_the_files_of_a_glob_after_an_option_are_not_trained(tmp_path, option):
 def test_the_only_input_may_follow_an_option(tmp_path):
     path = write_input(tmp_path, CLEAN_ROWS)
     options = ["--output", tmp_path / "model", "--rank=4", *PLAYS]
-    status = run_dsgd_json("train", "--with-ratings", path, path, *options)
-    assert status["digest"] == train(path, *PLAYS, "--with-ratings", path)["digest"]
+    ratings_path = tmp_path / "ratings.csv"
+    ratings_path.write_bytes(path.read_bytes())
+    status = run_dsgd_json("train", "--with-ratings", ratings_path, path, *options)
+    assert status["digest"] == train(path, *PLAYS, "--with-ratings", ratings_path)["digest"]
 
 
 def test_ratings_have_their_own_header_option(tmp_path):

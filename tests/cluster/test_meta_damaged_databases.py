@@ -134,7 +134,7 @@ def test_a_single_meta_node_that_lacks_records_deletes_no_shard(tmp_path):
         cluster.start()
         wait_until(
             lambda: (
-                "never deleted" in cluster.read_log("worker-0")
+                "may belong to versions that the catalog has lost" in cluster.read_log("worker-0")
                 or not all(path.exists() for path in blobs)
             )
         )

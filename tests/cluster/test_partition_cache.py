@@ -64,15 +64,17 @@ def cluster(start_cluster):
 def run_night(cluster, tmp_path):
     """Returns a function that compares a job with `dsgd train`, and returns its reused count."""
 
-    def run(*options, submit_options=()):
+    def run(*options, submit_options=(), is_older_window=False):
         # A file that has only just changed has no version.
         newest_change = max(path.stat().st_ctime for path in tmp_path.glob("*/**/*.[cp]*"))
         wait_until(lambda: time.time() > newest_change + 0.05)
         output = ["--output", tmp_path / "expected", "--overwrite"]
         expected = run_dsgd_json("train", *options, *TRAINING, *output)
         job = ["--model=m", "--wait", "--max-shrinkage=1", "--allow-empty-days", *submit_options]
-        status = cluster.run_json("submit", *options, *TRAINING, *job, expected_exit_code=None)
-        if status["error"]:  # An older window needs a promotion.
+        status = cluster.run_json(
+            "submit", *options, *TRAINING, *job, expected_exit_code=int(is_older_window)
+        )
+        if is_older_window:
             assert status["error"].endswith("(check window_end)")
             status |= cluster.run_json("model", "promote", "m", "--job", status["job_id"])
         reused_count = status["dataset"].pop("reused_partition_count")
@@ -106,7 +108,7 @@ def test_nights_reuse_the_days_of_other_windows_and_options(run_night, tmp_path,
     assert run_night(*job, *select_window(1, 7), "--half-life=5h", "--min-item-pairs=3") == 5
     assert run_night(*other_job, *select_window(3), "--min-user-pairs=8") == 5
     assert run_night(*job, *select_window(4), submit_options=["--force-ingest"]) == 0
-    assert run_night(*job, *select_window(3), "--value-column=none") == 0
+    assert run_night(*job, *select_window(3), "--value-column=none", is_older_window=True) == 0
     assert run_night(*job, *select_window(4), "--seed=5") == 0
 
 

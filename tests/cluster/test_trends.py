@@ -91,7 +91,9 @@ def test_new_releases_are_recommended_without_an_overall_gain(tmp_path):
     check_new_releases(100_000, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/model/no-new-releases.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/model/no-new-releases.md"
+)
 def test_new_releases_of_a_very_large_catalog_are_recommended(tmp_path):
     check_new_releases(5_000_000, tmp_path, "--min-item-pairs=3")
 

@@ -89,20 +89,25 @@ TEST(Handover, HalfOfTheWorkersHandOverAVersion) {
 }
 
 TEST(Handover, HalfOfTheWorkersHandOverSegmentsAndACheckpoint) {
-  ExpectScriptToPass(
-      [](Script& script) {
-        const Names names = SelectHalf(script);
-        script.WaitUntil([&] { return script.history.state.has_checkpoint(); }, "a checkpoint");
-        Preempt(script, names);
-        ASSERT_FALSE(script.HasJobEnded());
-        EXPECT_GE(CountFewestCopies(script), 3);
-        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
-      },
-      [](Scenario& scenario) {
-        UseLongJob(scenario);
-        scenario.jobs[0].request.options.epochs = 80;  // The job outlasts the handover.
-        scenario.jobs[0].request.checkpoint_interval_seconds = 1;
-      });
+  // The shorter job may end during the handover.
+  for (const uint32_t epochs : {60, 80}) {
+    ExpectScriptToPass(
+        [&](Script& script) {
+          const Names names = SelectHalf(script);
+          script.WaitUntil([&] { return script.history.state.has_checkpoint(); }, "a checkpoint");
+          Preempt(script, names);
+          ASSERT_TRUE(epochs == 60 || !script.HasJobEnded());
+          if (!script.HasJobEnded()) {
+            EXPECT_GE(CountFewestCopies(script), 3);
+          }
+          EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
+        },
+        [&](Scenario& scenario) {
+          UseLongJob(scenario);
+          scenario.jobs[0].request.options.epochs = epochs;
+          scenario.jobs[0].request.checkpoint_interval_seconds = 1;
+        });
+  }
 }
 
 TEST(Handover, TheOnlyReplicaOfASegmentIsHandedOver) {
@@ -203,6 +208,19 @@ TEST(Handover, OneWorkerLeavesThreeCopiesBehind) {
   ExpectScriptToPass([](Script& script) {
     script.WaitForJob();
     Preempt(script, {"worker-0"});
+    EXPECT_GE(CountFewestCopies(script), 3);
+  });
+}
+
+TEST(Handover, AWorkerThatReturnsWithItsDiskBecomesReady) {
+  ExpectScriptToPass([](Script& script) {
+    script.WaitForJob();
+    CoordinatorLink& link = script.cluster.nodes.at("worker-0").process->link;
+    link.AnnounceDeparture();
+    script.WaitUntil([&] { return link.MayExit(); }, "the end of the handover");
+    script.faults.CrashFor("worker-0", 500ms);
+    script.RunFor(10s);
+    EXPECT_TRUE(IsReady(script, "worker-0"));
     EXPECT_GE(CountFewestCopies(script), 3);
   });
 }

@@ -323,7 +323,7 @@ TEST_F(RestorationTest, AWarmStartGivesTheSameBitsWheneverTheLossOccurs) {
   }
 }
 
-TEST_F(RestorationTest, TheGateDoesNotWaitForBlobsThatNoPublicationHas) {
+TEST_F(RestorationTest, TheGateSkipsItsComparisonIfNoPublicationHasThePairs) {
   const std::string expected_digest = WaitForJob(SubmitJob("clean", /*is_warm_start=*/true));
   RemovePublishedPairs();
   EraseWorkers();

@@ -94,7 +94,9 @@ TEST_F(ShardHandoverTest, NoSecondCopyCompetesWithTheLastFirstCopyForALink) {
   references_.push_back(cluster_.leader->blobs.AddVersionReference({large}, 1));
   AnnounceDepartures();
   Address large_receiver;
+  std::vector<Address> second_copy_receivers;
   size_t competing_count = 0;
+  size_t small_packet_count = 0;
   cluster_.links.on_send = [&](const Address& sender, const Address& receiver, Channel channel,
                                Packet& packet) {
     if (channel != Channel::kBlobs || packet.attachments.empty() || CountShards({large}, 1) == 1)
@@ -102,13 +104,16 @@ TEST_F(ShardHandoverTest, NoSecondCopyCompetesWithTheLastFirstCopyForALink) {
     const std::string_view content = packet.attachments.front().AsText();
     if (content.starts_with('x')) large_receiver = receiver;
     const bool is_second_copy = CountShards({Digest::Compute(content)}, 1) == 1;
-    competing_count += is_second_copy && (std::ranges::count(kLeavingWorkers, sender) > 0 ||
-                                          receiver == large_receiver);
+    small_packet_count += std::ranges::count(small, Digest::Compute(content));
+    if (is_second_copy) second_copy_receivers.push_back(receiver);
+    competing_count += is_second_copy && std::ranges::count(kLeavingWorkers, sender) > 0;
   };
   ASSERT_TRUE(RunUntil([&] { return CountShards({large}, 1) == 1; }));
   cluster_.links.on_send = {};
   EXPECT_FALSE(large_receiver.empty());
   EXPECT_EQ(competing_count, 0);
+  EXPECT_EQ(std::ranges::count(second_copy_receivers, large_receiver), 0);
+  EXPECT_GT(small_packet_count, 0);
 }
 
 TEST_F(ShardHandoverTest, AFirstCopyThatStallsDoesNotBlockOtherRepairs) {
