@@ -15,7 +15,7 @@ service. Its copies do not count toward a commit. The repair and the placement p
 
 The leader lets the worker exit once none of its data has both fewer than three staying copies and a target, and an empty transaction has committed.
 The worker has no timeout by default, since it cannot know how long its machine will last. It gives up after 25 s without a leader.
-Ingest slots and stored segments are not handed over, since the input gives them again.
+Ingest slots are not handed over, and stored segments only for a suspended job.
 
 | Option | Why not |
 |---|---|

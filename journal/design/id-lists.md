@@ -17,7 +17,7 @@ A publication passes the list's content to its tasks as a blob, so all see one v
 
 Three things are refused without a match: text that is not UTF-8, an exponent or a quoted line break, and text in a column of integers. A first line without a digit may be a header.
 
-The `variants` of a list left one silent miss: text in another Unicode normal form, which is another id in the log too.
+Tests of many spellings left one silent miss: text in another Unicode normal form, which is another id in the log too.
 
 A false refusal needs an id that is a part of another, such as `Earth` beside the band above. Quotes or JSON resolve it.
 A list that names `anonymous` after its first line is refused on a night whose user ids are all integers.

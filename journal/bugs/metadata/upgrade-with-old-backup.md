@@ -16,7 +16,7 @@ the list and restarting the node frees them. The list takes about 35 bytes per b
 **Numbers.** No node can tell that the copy is old, so the operator says so with [`cluster restore`](../../design/catalog-lifecycle.md). Two automatic designs were rejected without being built. Recording lost writes at every upgrade would give all
 upgraded clusters 13-digit numbers and stop `model delete` from freeing space. Doing so on an unknown blob would do the same for mere garbage.
 
-**Drains.** A worker with unknown adopted shards was reported as `drained`, although it could hold their only copies. Its inventory now marks them, and it stays `draining`.
+**Drains.** A worker with unknown adopted shards was reported as `drained`, although it could hold their only copies. Its inventory now marks them, and they move first.
 
 **Tests.** `test_an_upgrade_with_an_old_backup_deletes_only_known_shards`, `test_a_restore_advances_the_numbers_of_an_upgraded_old_backup` and
-`test_an_upgraded_worker_with_unknown_shards_keeps_draining`.
+`test_an_upgraded_worker_is_drained_once_its_unknown_shards_have_moved`.

@@ -10,4 +10,4 @@ Without DNS, every liveness probe of a working meta node failed. By reading: the
 
 **Cost.** Kubernetes replaces the pod of a lost machine only once its Node is deleted, and the claims of removed workers stay. Kubernetes and systemd were not run.
 
-**Tests.** `test_the_kubelet_cannot_reclaim_a_data_directory` and `test_the_probes_resolve_no_name` in `tests/cluster/test_kubernetes_manifest.py`. The reviewer's eviction script only finds no `emptyDir` now.
+**Tests.** `test_the_kubelet_cannot_reclaim_a_data_directory` and `test_the_probes_resolve_no_name` in `tests/cluster/test_kubernetes_manifest.py`. No kubelet was run.

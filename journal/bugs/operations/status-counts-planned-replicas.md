@@ -12,6 +12,6 @@ and one that has stalled for 10 s has a `waiting_reason` even if no cause is kno
 **Cost.** After a crash late in a job, or if memory holds fewer replicas, a new worker is ready only at the commit. A planned exit late in a job delays a pass by one join.
 Ending the deferral whenever a worker awaits readiness was rejected: every supervisor restarts a crashed worker, so no repair would be deferred.
 
-The tester's first script allows an exit 40 s, which the segments' handover now exceeds. With a longer timeout it passes.
+**Cost.** On slow links, the handover of the segments can delay an exit by more than 40 s.
 
 **Tests.** In `tests/simulation/repair_cost_test.cc`: `ARestartedWorkerIsReadyOnlyAfterTheCommitIfTheRepairIsDeferred`, `TheReplacementOfALeavingWorkerIsNotDeferred` and `AnAwaitedWorkerCountsAsNoReplica`.

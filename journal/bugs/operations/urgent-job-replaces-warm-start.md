@@ -9,7 +9,7 @@
 | Option | Result |
 |---|---|
 | The earlier job inherits the priority, as the manual said | Tried. A second tester showed that one queued trial made the nightly job wait for a whole sweep and miss its deadline, and that a trial which waits for dead workers blocked it |
-| The earlier job reserves the newest version just before a later job replaces it | Chosen |
+| The earlier job reserves the newest version just before a later job replaces it, or leaves a candidate that a promotion could | Chosen |
 
 **Fix.** The queued job gets the version, and so the bits, that the order of submission gives it, and the urgent job waits for nothing.
 

@@ -19,7 +19,7 @@ or for a version that it has deleted. The blobs of deleted versions that precede
 A restore leaves about 35 bytes per blob of the versions that it lists in the catalog, until the next one.
 
 **A wrong guess.** The released blobs were first recorded for good. An independent tester, a language model, trained the same bits again and restored a backup from before that job, which deleted its shards.
-A release now holds only until the next loss of writes. For the same reason a version that a new leader finds retired, and that precedes such a loss, releases nothing; only the tester's script shows that case.
+A release now holds only until the next loss of writes. For the same reason a version that a new leader finds retired, and that precedes such a loss, releases nothing; no test covers that case.
 
 **Tests.** tests/cluster/test_retained_shards.py and `CatalogFileTest.ACopyOfARetainedBlobIsKeptUntilItIsReleased`. Three tests in test_catalog_identity.py required a drain or a deletion
 to be blocked. They now require three other copies before `drained`, and that an unknown shard stays.
