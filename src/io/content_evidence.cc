@@ -52,19 +52,21 @@ void AddTimeEvidence(const TimeEvidence& times, ContentEvidence& evidence) {
 void AddIdSpellings(const IdColumn& ids, const std::string& location, IdEvidence& evidence) {
   constexpr size_t kTextSampleSize = 16;
   constexpr int64_t kMaxSignedHash = -(int64_t{1} << 32);
+  // The word of a text id is an offset, so only a negative id or an unsigned hash sets bit 63.
+  const std::span words = ids.GetUnsignedIds();
+  const bool may_have_hash =
+      std::reduce(words.begin(), words.end(), uint64_t{0}, std::bit_or()) >> 63;
   if (ids.HasOnlyUnsignedIds()) {
-    const std::span numbers = ids.GetUnsignedIds();
-    if (std::reduce(numbers.begin(), numbers.end(), uint64_t{0}, std::bit_or()) >> 63)
-      evidence.set_unsigned_hash_location(location);
+    if (may_have_hash) evidence.set_unsigned_hash_location(location);
     return;
   }
   bool has_signed_hash = false;
   bool has_unsigned_hash = false;
-  const size_t count = ids.GetTextBytes() > 0 ? std::min(ids.size(), kTextSampleSize) : ids.size();
+  const size_t count = may_have_hash ? ids.size() : std::min(ids.size(), kTextSampleSize);
   for (size_t index = 0; index < count; ++index) {
     const IdView id = ids[index];
     const auto number = static_cast<int64_t>(id.bits);
-    if (id.text.find_first_not_of("0123456789abcdef") != std::string_view::npos)
+    if (index < kTextSampleSize && id.text.find_first_not_of("0123456789abcdef") != id.text.npos)
       evidence.set_non_hexadecimal_location(location);
     has_signed_hash |= id.kind == IdKind::kNegative && number < kMaxSignedHash;
     has_unsigned_hash |= id.kind == IdKind::kUnsigned && number < 0;
@@ -133,8 +135,7 @@ void CheckIdSpellings(const ContentEvidence& sum) {
                   "are text or UUIDs; write the column with one type in all files",
                   role, ids->binary_location(), ids->non_hexadecimal_location());
     }
-    if (!ids->signed_hash_location().empty() && !ids->unsigned_hash_location().empty() &&
-        !ids->has_other_text_id()) {
+    if (!ids->signed_hash_location().empty() && !ids->unsigned_hash_location().empty()) {
       throw Error(ErrorCode::kInvalidInput,
                   "the {} ids of {} are signed and those of {} unsigned 64-bit integers, so one "
                   "hash would be two ids; write them with one type in all files, or set "

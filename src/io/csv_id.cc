@@ -37,8 +37,18 @@ bool IsRoundedFloat(std::string_view text) {
 }
 
 bool IsPlainId(std::string_view text) {
-  return std::ranges::all_of(
-      text, [](char byte) { return absl::ascii_isalnum(byte) || byte == '-' || byte == '_'; });
+  bool may_be_float = false;
+  char previous = 0;
+  for (const char byte : text) {
+    if (byte == '.' || byte == '+') {
+      may_be_float = true;
+    } else if (!absl::ascii_isalnum(byte) && byte != '-' && byte != '_' && byte != '/' &&
+               byte != '@' && (byte != ':' || previous == ':')) {  // "::" is a separator.
+      return false;
+    }
+    previous = byte;
+  }
+  return !may_be_float || (RemoveZeroFraction(text) == text && !IsRoundedFloat(text));
 }
 
 std::string ParseCsvId(const std::string& text) {

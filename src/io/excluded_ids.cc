@@ -17,6 +17,8 @@ constexpr size_t kUuidDigitCount = 32;
 std::optional<std::string> NormalizeHexadecimal(std::string_view text) {
   if (text.size() < kMinHexadecimalDigitCount) return std::nullopt;
   if (text.starts_with("0x") || text.starts_with("\\x")) text.remove_prefix(2);
+  // Most other ids return here, without an allocation.
+  if (!absl::ascii_isxdigit(text[0]) && text[0] != '-') return std::nullopt;
   std::string digits;
   digits.reserve(text.size() + 4);
   for (const char byte : text) {

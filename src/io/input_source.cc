@@ -74,9 +74,10 @@ void AppendSplits(const InputListing& other, void (SplitDescriptor::*set_flag)(b
   }
 }
 
-// A file may have both plays and ratings only if one location names it for both, as a table with a
-// column for each.
-void RefuseRatingsAmongPlays(const InputListing& plays, const InputListing& ratings) {
+// A file may have both plays and ratings only as a table with a column for each. One location must
+// name it for both, or --value-column must select the column of the plays.
+void RefuseRatingsAmongPlays(const InputListing& plays, const InputListing& ratings,
+                             const InputOptions& options) {
   const auto get_value_column = [](const SplitDescriptor& split) {
     constexpr int kValueRole = 2;
     const auto& names = split.layout().column_names();
@@ -92,13 +93,14 @@ void RefuseRatingsAmongPlays(const InputListing& plays, const InputListing& rati
     const auto descriptor = ParseProto<SplitDescriptor>(split.descriptor);
     const auto file = rating_files.find(descriptor.location());
     if (file == rating_files.end()) continue;
-    if (file->second.input_directory_size() == descriptor.input_directory_size() &&
-        get_value_column(file->second) != get_value_column(descriptor))
-      continue;
+    const bool is_one_table =
+        file->second.input_directory_size() == descriptor.input_directory_size() ||
+        (options.value_column && !get_value_column(descriptor).empty());
+    if (is_one_table && get_value_column(file->second) != get_value_column(descriptor)) continue;
     throw Error(ErrorCode::kInvalidInput,
                 "{}: both an input and --with-ratings include this file, so its ratings would "
-                "count as plays too; give separate locations, or for a table that has both, the "
-                "same location with different --value-column and --ratings-value-column",
+                "count as plays too; give separate locations, or for a table that has both, "
+                "different columns as --value-column and --ratings-value-column",
                 descriptor.location());
   }
 }
@@ -196,7 +198,7 @@ class CombinedSource : public InputSource {
   void AddRatingSplits(InputListing& listing) const {
     InputListing ratings;
     RunWithRatingsOptionNames([&] { ratings = ListInputs(ratings_spec_); });
-    RefuseRatingsAmongPlays(listing, ratings);
+    RefuseRatingsAmongPlays(listing, ratings, spec_.options);
     AppendSplits(ratings, &SplitDescriptor::set_is_rating, listing);
     std::ranges::transform(ratings.warnings, std::back_inserter(listing.warnings),
                            RenameToRatingsOptions);

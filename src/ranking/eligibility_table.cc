@@ -30,10 +30,10 @@ size_t GetEligibilityBucket(uint64_t hash) { return ReduceToRange(hash, kEligibi
 
 // The users of its rows are the names of the groups.
 InputOptions GetGroupItemOptions(const std::vector<std::string>& group_items,
-                                 bool has_text_items = false) {
+                                 bool has_literal_ids = false) {
   return {.inputs = group_items,
           .user_column = "group",
-          .has_literal_ids = has_text_items,
+          .has_literal_ids = has_literal_ids,
           .is_value_optional = true,
           .table = TableKind::kGroupItems};
 }
@@ -84,18 +84,9 @@ class EligibilityTable::Builder {
   }
 
   void ReadGroupItems(Executor& executor) {
-    const QueryInput source(GetGroupItemOptions(spec_.group_items, spec_.has_text_items),
-                            Objective::kPlays, spec_.roots);
-    const InputListing listing = source.ListSplits();
-    const std::vector<InputSplit>& splits = listing.splits;
-    table_.warnings_ = listing.warnings;
-    RunParallelFor(executor, splits.size(), [&](size_t split) {
-      source.ReadSplit(splits[split], [&](const RatingBatch& batch) {
-        spec_.report_progress();
-        AddBatch(batch, split);
-      });
-    });
-    source.CheckTableIds(spec_.item_id_type);
+    ReadRows(/*has_literal_ids=*/spec_.has_text_items, executor);
+    // A model with text ids may have integer ids too, so an unquoted 7.0 also stands for 7.
+    if (spec_.has_text_items && has_zero_fraction_) ReadRows(/*has_literal_ids=*/false, executor);
   }
 
   // A misspelled group would otherwise lift its users' restriction without a sign.
@@ -145,6 +136,21 @@ class EligibilityTable::Builder {
     GroupIndex group;
   };
 
+  void ReadRows(bool has_literal_ids, Executor& executor) {
+    const QueryInput source(GetGroupItemOptions(spec_.group_items, has_literal_ids),
+                            Objective::kPlays, spec_.roots);
+    const InputListing listing = source.ListSplits();
+    const std::vector<InputSplit>& splits = listing.splits;
+    table_.warnings_ = listing.warnings;
+    RunParallelFor(executor, splits.size(), [&](size_t split) {
+      source.ReadSplit(splits[split], [&](const RatingBatch& batch) {
+        spec_.report_progress();
+        AddBatch(batch, split);
+      });
+    });
+    source.CheckTableIds(spec_.item_id_type);
+  }
+
   static void SetFlag(std::span<uint8_t> flags, size_t group) {
     flags[group / 8] |= 1 << group % 8;
   }
@@ -167,6 +173,7 @@ class EligibilityTable::Builder {
     std::vector<bool> has_rows(has_rows_.size());
     std::set<IdView> unknown_groups;
     auto group = groups_.end();
+    bool has_zero_fraction = false;
     for (size_t row = 0; row < batch.values.size(); ++row) {
       const IdView name = batch.users[row];
       if (row == 0 || name != batch.users[row - 1]) group = groups_.find(name);
@@ -177,8 +184,10 @@ class EligibilityTable::Builder {
       const IdView item = batch.items[row];
       rows.push_back({item, HashListedItem(item), group->second});
       has_rows[group->second] = true;
+      has_zero_fraction |= RemoveZeroFraction(item.text).size() < item.text.size();
     }
     const std::lock_guard lock(group_mutex_);
+    has_zero_fraction_ |= has_zero_fraction;
     for (size_t index = 0; index < has_rows.size(); ++index) {
       if (!has_rows[index] || has_rows_[index]) continue;
       has_rows_[index] = true;
@@ -213,6 +222,7 @@ class EligibilityTable::Builder {
   std::array<std::mutex, kEligibilityBucketCount> mutexes_;  // By bucket.
   std::mutex group_mutex_;                                   // Guards the fields below.
   std::vector<bool> has_rows_;                               // By GroupIndex.
+  bool has_zero_fraction_ = false;                           // In a text id, such as 7.0.
   std::set<std::string> unknown_groups_;                     // The first ones by name.
   // By the normalized name of each of the users' groups: a name in the input, or "".
   std::map<std::string, std::string> spellings_;

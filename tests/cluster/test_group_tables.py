@@ -90,7 +90,19 @@ def test_a_user_may_lack_a_group(directory, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "dates", [("on=2026-06-01", "on=2027-01-30"), ("20260601", "20270130"), ("month=1", "month=2")]
+    "dates",
+    [
+        ("on=2026-06-01", "on=2027-01-30"),
+        ("20260601", "20270130"),
+        ("month=1", "month=2"),
+        ("snapshot=1799366400", "snapshot=1799452800"),
+        ("on=2027010800", "on=2027010900"),
+        ("on=2027%2F01%2F08", "on=2027%2F01%2F09"),
+        ("on=2027.01.08", "on=2027.01.09"),
+        ("Day=08", "Day=09"),
+        ("2027/01/08", "2027/01/09"),
+        ("year=2026/month=1", "year=2027/month=1"),
+    ],
 )
 def test_snapshots_of_licences_are_not_merged(directory, tmp_path, dates):
     paths = [f"licensed/{date}" for date in dates]
@@ -111,6 +123,29 @@ def test_a_valid_table_is_read_as_it_is_written(tmp_path):
     run_dsgd("train", tmp_path / "log.csv", *JOB, "--literal-ids", "--output", tmp_path / "model")
     result = run_dsgd_json("recommend", tmp_path / "model", "--user=1", *options)
     assert sorted(item["id"] for item in result["items"]) == ["7.0", "8.0"]
+
+
+@pytest.mark.parametrize(("field", "expected_ids"), [("1.0", ["1", "2"]), ('"1.0"', ["2"])])
+def test_a_float_id_matches_an_integer_beside_text_ids(tmp_path, field, expected_ids):
+    files = {"log.csv": "user_id,item_id\n1,podcast\n1,1\n2,2\n2,3\n"}
+    files["users/0.csv"] = format_groups([1, 2])
+    files["licensed/current/0.csv"] = "group,item_id\nDE,2\n"
+    files["licensed/current/1.csv"] = f"group,item_id\nDE,{field}\n"
+    options = write_tables(tmp_path, files)
+    run_dsgd("train", tmp_path / "log.csv", *JOB, "--output", tmp_path / "model")
+    result = run_dsgd_json("recommend", tmp_path / "model", "--user=1", *options)
+    assert sorted(item["id"] for item in result["items"]) == expected_ids
+
+
+def test_a_negative_sentinel_is_no_signed_hash(tmp_path):
+    files = {"log.csv": f"user_id,item_id\n{2**63},1\n{2**63},2\n1,1\n"}
+    files["users/0.csv"] = format_groups([-1, 1, 2**63])
+    options = write_tables(tmp_path, files)
+    run_dsgd("train", tmp_path / "log.csv", *JOB, *options[:2], "--output", tmp_path / "model")
+    query = ["recommend", tmp_path / "model", "--user=1", *options]
+    assert run_dsgd_json(*query)["group"] == "DE"
+    (tmp_path / "users/0.csv").write_text(format_groups([-(2**63), 1]))
+    assert "does not fit the model's type uint64" in run_dsgd(*query, expected_exit_code=1).stderr
 
 
 @pytest.mark.xfail(strict=True, reason="text ids of the table are compared as bytes")

@@ -79,6 +79,7 @@ MISREAD_LINES = {
     "json-object": (b'{"id": "id-1"}', 'may mean the id "id-1"'),
     "unsigned-hash": (b"%d" % (2**64 - 5), 'may mean the id "-5"'),
     "index": (b"0;id-1", 'may mean the id "id-1"'),
+    "two-colons": (b"id-1::2027", 'may mean the id "id-1"'),
     "zero-column": (b"3,0", 'may mean the id "3"'),
     "bar": (b"id-1|2027-01-30", 'may mean the id "id-1"'),
     "space": (b"id-1 2027-01-30", 'may mean the id "id-1"'),

@@ -631,6 +631,24 @@ SAMPLE_CASES = {
         {"a": create_hash_table(pa.int64()), "b": create_hash_table(pa.uint64())},
         cause="one hash would be two ids",
     ),
+    "signed and unsigned hashes beside text": Case(
+        {
+            "a": f"user_id,item_id\n{-(2**63)},1\n",
+            "b": "user_id,item_id\n" + "guest,1\n" * 20 + f"{2**63},1\n",
+        },
+        cause="one hash would be two ids",
+    ),
+    **{
+        f"numbers after {text}": Case(
+            {
+                "a": format_csv(f"{PAIR},{text}", "user_id,item_id,listens", FIRST),
+                "b": format_csv(TRIPLE, rows=SECOND),
+            },
+            PAIRS,
+            **refusal,
+        )
+        for text, refusal in [("web", {}), ("n/a", {"cause": "listens", "remedy": NO_VALUE})]
+    },
     "counts that start late": Case(
         EMPTY_COLUMN + format_csv(TRIPLE, rows=SECOND), PAIRS, cause="listens", remedy=NO_VALUE
     ),

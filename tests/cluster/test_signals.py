@@ -214,6 +214,18 @@ def test_ratings_are_not_also_read_as_plays(tmp_path, signals):
     assert train(table, *options[:-1], table)["digest"] == train(table, *options)["digest"]
 
 
+def test_a_shared_table_may_have_more_days_of_ratings(tmp_path, signals):
+    rows = signals[0].rename(columns={"value": "plays"}).assign(stars=1)
+    table = tmp_path / "table"
+    for day in range(2):
+        (table / f"day={day}").mkdir(parents=True)
+        write_rows(rows[day::2], table / f"day={day}/0.parquet")
+    options = [*PLAYS, "--value-column=plays", "--ratings-value-column=stars"]
+    options += ["--with-ratings", table]
+    expected = train(write_rows(rows[::2], tmp_path / "copy.parquet"), *options)
+    assert train(table / "day=0", *options)["digest"] == expected["digest"]
+
+
 def test_ratings_age_with_the_plays_unless_they_have_no_times(tmp_path):
     plays = create_ratings("plays")[0].assign(time=START)
     source = write_rows(plays, tmp_path / "plays")

@@ -17,3 +17,16 @@ A publication reads its list with standard quoting, since a version does not rec
 **Cost.** A list of 64-bit hashes takes half as much memory again. The first repetition of a model's first job with excluded users does not skip ingest.
 
 **Tests.** The cases in tests/cluster/test_id_lists.py and test_group_tables.py.
+
+## Bugs of these fixes
+
+Another independent tester (a language model) found them.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Snapshots under `snapshot=1799366400`, `Day=08` or `2027/01/08` were merged | The pattern had replaced the time parser | Both apply, the parser to numbers from 10^5 on. A year counts if a month follows |
+| With one text item in the model, `1.0` in `--group-items` matched nothing | The table was read only literally | A table with such an id is read by the log's rules too |
+| The user -1 in `--user-groups` failed a log of uint64 hashes | Any negative id was a signed hash | The log's bound of -2^32 |
+| A list of ids like `spotify:user:1f` took 3.6 times the CPU time | Each entry passed through all tokenizers | `IsPlainId` accepts the punctuation that gives no other reading; see its unit test |
+
+If a model has both `7` and `7.0`, an unquoted `7.0` in a table of whole numbers makes both eligible; quotes select the text. Preferring the exact text would need all ids on one node.

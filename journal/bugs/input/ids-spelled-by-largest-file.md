@@ -11,6 +11,7 @@ One hash as int64 in one part and as uint64 in another doubled the users. In eac
 Strings of hexadecimal digits beside binary ids stay valid. The layout's two flags are gone.
 A second tester broke two samples of the first fix: a part sorted by user has no large hash in its first rows, and one printable binary id can fill them.
 So every integer id is examined, and bytes are judged by distinct values.
+A third showed that the id `guest` shortened the sample and disabled the check. Text no longer does either; a batch is scanned only if the OR of its words has bit 63.
 
 **Cost.** A split of untyped bytes reads its file's first values. Cached partitions of 0.6.0 lack the evidence, and are read once more.
 

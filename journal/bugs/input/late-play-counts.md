@@ -11,3 +11,5 @@ A first fix let each split decide. A second tester showed that it missed parts w
 Refusing every column that starts empty would also refuse the many files with an empty `comment`.
 
 **Tests.** "counts that start late", in CSV and Parquet, and "text that starts late" in `test_input_content.py`.
+
+A third tester showed that the sum refused postcodes that are text first and numbers later. A file whose first 40 fields are all text, and no placeholder such as `n/a` or `-`, now decides ("numbers after web").

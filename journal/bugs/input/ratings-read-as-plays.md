@@ -10,3 +10,5 @@ Leaving the ratings out of the plays silently was the other option, but it would
 **Limit.** Files are compared by resolved location, so a link below one directory to a file below the other is not detected.
 
 **Test.** `test_ratings_are_not_also_read_as_plays`.
+
+A second tester showed that the fix refused two days of a table as plays beside all its days as ratings. The locations may now differ if `--value-column` selects a column (`test_a_shared_table_may_have_more_days_of_ratings`).

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <numeric>
 #include <ranges>
@@ -20,6 +22,8 @@ constexpr size_t kMaxRowBytes = size_t{4} << 20;
 // An exact row number needs a scan from the start of the file. For a skipped row, which every split
 // may have, the scan is limited so that the total work stays linear.
 constexpr uint64_t kMaxScanBytesForSkippedRow = uint64_t{128} << 20;
+// It exceeds the numbers in the samples of all splits; see CheckUnusedColumns.
+constexpr uint64_t kDecisiveTextCount = uint64_t{1} << 32;
 constexpr std::string_view kNoBreakSpace = "\u00A0";
 constexpr std::string_view kNoQuotingAdvice = "set --quoting none if quotes are ordinary text";
 
@@ -32,6 +36,12 @@ std::string_view GetCompleteLines(std::string_view text) {
 // Returns whether `text` has the form 1.200, 12.000 or 120.000.
 bool MayHaveThousandsPoint(std::string_view text) {
   return text.size() >= 5 && text.size() <= 7 && text[text.size() - 4] == '.' && text[0] != '0';
+}
+
+// Returns whether `text` may stand for a missing number, as "n/a" and "-" do.
+bool IsPlaceholder(const std::string& text) {
+  return IsNullMarker(absl::AsciiStrToUpper(text)) ||
+         std::ranges::all_of(text, absl::ascii_ispunct);
 }
 
 // Of one column, in the rows of the time window.
@@ -321,7 +331,10 @@ class CsvRangeReader {
           AreNumericTimes(fields, /*includes_day_counts=*/false) ? 0 : CountNumbers(fields);
       auto& column = (*evidence.mutable_unused_columns())[HashBytes(name.data(), name.size(), 0)];
       column.set_number_count(number_count);
-      column.set_text_count(fields.size() - number_count);
+      const bool starts_as_text = request_.split.begin() == 0 && number_count == 0 &&
+                                  fields.size() == kSampleRowCount &&
+                                  std::ranges::none_of(fields, IsPlaceholder);
+      column.set_text_count(starts_as_text ? kDecisiveTextCount : fields.size() - number_count);
       if (number_count > 0)
         column.set_description(fmt::format("{}: {}", request_.location, QuoteText(name)));
     }

@@ -5,9 +5,11 @@
 
 #include <regex>
 
+#include "base/number_parser.h"
 #include "io/sources/csv_layout.h"
 #include "io/sources/file_system.h"
 #include "io/sources/input_file.h"
+#include "io/time_parser.h"
 
 namespace dsgd {
 namespace {
@@ -28,18 +30,40 @@ bool HasTableHeader(const std::string& location, const SourceSpec& spec) {
   }
 }
 
+bool IsDatePartition(const std::string& name) {
+  constexpr double kMinDateNumber = 1e5;  // A year or a count of days may be an id too.
+  static const std::regex pattern(
+      R"((month|week|day|hour|dt|ds)=.*|)"
+      R"(([^=]*=)?(19|20)\d\d(([-._/]|%2F)[01]\d|[01]\d[0-3]\d)(\D.*)?)",
+      std::regex::icase);
+  if (std::regex_match(name, pattern)) return true;
+  const std::string value = name.substr(name.find('=') + 1);
+  double number = 0;
+  return ParseWholeText(value, number) ? number >= kMinDateNumber && FitsTimeFormat(number)
+                                       : ParseCalendarTime(value).has_value();
+}
+
 // Returns those of the file's directories and partition values that are a date or a part of one.
 std::string FormatDatePartitions(const std::string& location, const FileListEntry* list_entry) {
-  static const std::regex pattern(
-      R"((month|week|day|hour|dt|ds)=.*|([^=]*=)?(19|20)\d\d(-[01]\d|[01]\d[0-3]\d)(\D.*)?)");
+  static const std::regex year(R"((year=)?(19|20)\d\d)", std::regex::icase);
+  static const std::regex date_field(R"((month=)?\d\d?)", std::regex::icase);
   std::vector<std::string> names = absl::StrSplit(location.substr(0, location.rfind('/')), '/');
   if (list_entry != nullptr) {
     names.clear();
     for (const auto& partition : list_entry->partition_values())
       names.push_back(partition.key() + '=' + partition.value().substr(0, kMaxDateBytes));
   }
-  std::erase_if(names, [](const std::string& name) { return !std::regex_match(name, pattern); });
-  return fmt::to_string(fmt::join(names, "/"));
+  std::vector<std::string> dates;
+  bool is_date = false;
+  for (size_t index = 0; index < names.size(); ++index) {
+    // The fields of a date may be directories, as in 2027/01/08.
+    is_date = IsDatePartition(names[index]) ||
+              (is_date && std::regex_match(names[index], date_field)) ||
+              (index + 1 < names.size() && std::regex_match(names[index], year) &&
+               std::regex_match(names[index + 1], date_field));
+    if (is_date) dates.push_back(names[index]);
+  }
+  return fmt::to_string(fmt::join(dates, "/"));
 }
 
 // The union of daily snapshots would keep every licence that has ended.

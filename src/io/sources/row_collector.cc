@@ -204,7 +204,9 @@ void RowCollector::ConsumeBatch(const RatingBatch& batch) {
       request_.options.table == TableKind::kUserGroups ? batch.users : batch.items;
   for (size_t row = 0; request_.options.table && row < ids.size(); ++row) {
     const IdView id = ids[row];
-    if (id.bits <= INT64_MAX) continue;
+    // A small negative id, such as -1 for an unknown user, is no hash.
+    if (id.bits <= INT64_MAX || (id.kind == IdKind::kNegative && -id.bits <= uint64_t{1} << 32))
+      continue;
     std::string& location = id.kind == IdKind::kNegative
                                 ? *table_evidence_.mutable_table_signed_location()
                                 : *table_evidence_.mutable_table_unsigned_location();
