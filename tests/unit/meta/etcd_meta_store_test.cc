@@ -386,18 +386,19 @@ TEST(EtcdDamageTest, ReadsIgnoreTheDamagedDatabaseOfOneMember) {
     });
     return reply;
   };
-  const ClusterKeys keys("damage-test");
-  const std::string key = keys.data_prefix + "key";
-  const std::string value = "0" + GenerateToken();
-  const Json response =
-      execute(endpoints[0], MakeTransaction({}, {MakePut(keys.leader, "node"), MakePut(key, value),
-                                                 MakeGet(keys.leader)}));
-  WaitUntil("member 0 returns a damaged value", [&] {
-    DamageValue(cluster, 0, value);
-    return GetEntry(execute(endpoints[0], MakeTransaction({}, {MakeGet(key)})), 0).value != value;
-  });
-
+  // A read rewrites the value with a checksum, so each round damages a new one.
   for (int round = 0; round < 10; ++round) {
+    const ClusterKeys keys("damage-test-" + std::to_string(round));
+    const std::string key = keys.data_prefix + "key";
+    const std::string value = "0" + GenerateToken();
+    const Json response = execute(
+        endpoints[0], MakeTransaction({}, {MakePut(keys.leader, "node"), MakePut(key, value),
+                                           MakeGet(keys.leader), MakePut(keys.sequence, "0")}));
+    WaitUntil("member 0 returns a damaged value", [&] {
+      DamageValue(cluster, 0, value);
+      return GetEntry(execute(endpoints[0], MakeTransaction({}, {MakeGet(key)})), 0).value != value;
+    });
+
     EtcdClient client(loop, endpoints, config.tls.Read());
     EtcdMetaStore store(client, keys, {GetEntry(response, 2).revision}, [] {});
     store.ReadSnapshot([&](const KeyValueMap& snapshot) {
