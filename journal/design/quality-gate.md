@@ -197,5 +197,5 @@ row. Nothing was tuned on the second; only the exception for a launched group ca
 Every older window was refused. So was every identical rerun of a job that trains twice, since the version has trained on its held-out rows.
 
 **The goal of no harmful commit is not met.** In 15 of the 20 nights, from three chains, 20% of the items were renamed for a week, and NDCG fell by up to 97%, presumably because the trend favors the new ids. The known pairs fell by under 20%,
-and once a night has committed, the version knows the wrong ids. The limit of `unknown_rows` was 0.15 in the first row, which refused a hit on a quiet day. The number of distinct unknown items would tell a renaming from a hit, but ingest
-does not count them by group. Both refused repairs were of damage that had lasted 7 days. Also open: after a hit of over a week, ordinary nights fail `metric_drop` until one is promoted.
+and once a night has committed, the version knows the wrong ids. The limit of `unknown_rows` was 0.15 in the first row, which refused a hit on a quiet day. `unknown_rows` now
+[also counts vanished items](../bugs/gate/few-renamed-items.md), which leaves such renamings open only in small markets. Both refused repairs were of damage that had lasted 7 days. Also open: after a hit of over a week, ordinary nights fail `metric_drop` until one is promoted.

@@ -24,7 +24,8 @@ constexpr Figure SliceRecord::* kSliceFields[] = {&SliceRecord::metric,
                                                   &SliceRecord::known_pair_rate,
                                                   &SliceRecord::known_pair_share,
                                                   &SliceRecord::newest_user_count,
-                                                  &SliceRecord::trained_user_count};
+                                                  &SliceRecord::trained_user_count,
+                                                  &SliceRecord::vanished_item_share};
 
 Figure FindMetric(const Metrics& metrics, const char* name) {
   const auto entry = metrics.find(name);
@@ -36,6 +37,10 @@ void SetKnownPairs(const HeldOutCounts& counts, const TimeWindow& window, SliceR
   const double count = known_count + static_cast<double>(counts.unknown_pair_count);
   slice.known_pair_rate = known_count / CountHeldOutDays(window);
   slice.known_pair_share = count > 0 ? known_count / count : 1;
+  if (counts.popular_item_count > 0) {
+    slice.vanished_item_share = static_cast<double>(counts.vanished_item_count) /
+                                static_cast<double>(counts.popular_item_count);
+  }
 }
 
 // Of two middle values it returns the worse one, so that one unusual night refuses no later one.
@@ -69,12 +74,19 @@ SliceRecord ComputeSliceBaseline(const GateHistory& history, const ValidationMet
     const bool is_activity =
         field == &SliceRecord::newest_user_count || field == &SliceRecord::trained_user_count;
     const bool is_error = field == &SliceRecord::metric && !IsValidatedByRanking(method.objective);
-    baseline.*field = ComputeLevel(history, !is_error, [&](const VersionRecord& record) -> Figure {
+    const auto get_figure = [&](const VersionRecord& record) -> Figure {
       if (!is_activity && record.method != method) return std::nullopt;
       if (name == nullptr) return record.all_users.*field;
       if (record.groups.contains(*name)) return record.groups.at(*name).*field;
       return is_activity && record.all_users.*field ? Figure(0) : std::nullopt;
-    });
+    };
+    if (field != &SliceRecord::vanished_item_share) {
+      baseline.*field = ComputeLevel(history, !is_error, get_figure);
+      continue;
+    }
+    // Items that were removed from the catalog stay vanished until they leave the window.
+    for (const VersionRecord& record : history)
+      baseline.*field = std::max(baseline.*field, get_figure(record));
   }
   return baseline;
 }

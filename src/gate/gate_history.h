@@ -26,7 +26,8 @@ struct SliceRecord {
   std::optional<double> known_pair_rate;
   std::optional<double> known_pair_share;
   std::optional<double> newest_user_count;
-  std::optional<double> trained_user_count;  // Only with groups.
+  std::optional<double> trained_user_count;   // Only with groups.
+  std::optional<double> vanished_item_share;  // Of the popular items. A baseline has the maximum.
 };
 
 // Jobs whose methods are equal record comparable figures.

@@ -18,6 +18,9 @@ namespace {
 constexpr double kMinUserCount = 30;  // The noise is itself too uncertain on fewer.
 // No release or launch takes the known pairs of all users below this share of their usual share.
 constexpr double kMinKnownShareRatio = 0.4;
+// The threshold of unknown_rows if as large a share of the popular items has vanished.
+constexpr double kMaxRenamedShare = 0.05;
+constexpr double kMinRenamedItemCount = 20;  // More than the tracks of an album.
 // The version's metric as a share of that of a sampled holdout, unless the history has one.
 constexpr double kDefaultVersionShare = 0.9;
 // What a day of age costs a version's metric, besides the turnover of the items.
@@ -35,6 +38,7 @@ struct Slice {
   SliceRecord job;
   SliceRecord baseline;
   PreviousScore version;
+  uint64_t popular_item_count = 0;
 };
 
 class HistoryChecker {
@@ -126,6 +130,13 @@ class HistoryChecker {
                          *slice.baseline.metric, "the job has");
   }
 
+  // Returns the share of the popular items that have vanished, beyond twice the history's largest.
+  static double ComputeExcessVanishedShare(const Slice& slice) {
+    if (!slice.job.vanished_item_share || !slice.baseline.vanished_item_share) return 0;
+    const double share = *slice.job.vanished_item_share - 2 * *slice.baseline.vanished_item_share;
+    return share * static_cast<double>(slice.popular_item_count) < kMinRenamedItemCount ? 0 : share;
+  }
+
   // A release or a launch adds unknown pairs, and a holiday removes known ones. Only wrong ids turn
   // the ones into the others. Pairs count as unknown if the version lacks their item, since the job
   // may have learned a wrong id from the days that were refused.
@@ -145,6 +156,17 @@ class HistoryChecker {
     const double share = version_share * slice.job.known_pair_share.value_or(1);
     const double rate = version_share * slice.job.known_pair_rate.value_or(0) / activity_;
     double kept_share = share / *baseline.known_pair_share;
+    // A quiet day or an old version makes no popular item vanish, so neither gets an allowance.
+    const double renamed_share = std::min(1 - kept_share, ComputeExcessVanishedShare(slice));
+    if (renamed_share > kMaxRenamedShare) {
+      return DecideCheck(
+          {.name = check.name, .threshold = kMaxRenamedShare}, renamed_share,
+          fmt::format("{:.3g}% of the popular items of {} have no held-out pair, and version {} "
+                      "lacks the user or item of {:.3g}% of the held-out pairs; check the item ids "
+                      "in the newest rows of the input",
+                      100 * slice.job.vanished_item_share.value_or(0), slice.subject,
+                      gate_.previous->number, 100 * (1 - share)));
+    }
     if (!slice.name_suffix.empty() || kept_share >= kMinKnownShareRatio * ComputeRetention(slice))
       kept_share = std::max(kept_share, rate / *baseline.known_pair_rate);
     return DecideCheck(
@@ -236,7 +258,7 @@ void AddHistoryChecks(const QualityGate& gate, const DatasetSummary& dataset,
   const HistoryChecker checker(gate, dataset, baseline);
   ModelComparison scores = comparison.value_or(ModelComparison());
   checker.AddChecks({"", "all users", kSignificantStandardErrors, job.all_users, baseline.all_users,
-                     scores.previous_score},
+                     scores.previous_score, dataset.held_out.popular_item_count},
                     checks);
   if (!has_group_history) return;  // The check "groups" has been skipped.
   scores.previous_group_scores.resize(dataset.groups.size());
@@ -244,7 +266,7 @@ void AddHistoryChecks(const QualityGate& gate, const DatasetSummary& dataset,
   for (size_t index = 0; const GroupCounts& group : dataset.groups) {
     checker.AddChecks({":" + group.name, fmt::format("the users of group {:?}", group.name),
                        noise_multiple, job.groups[group.name], baseline.groups[group.name],
-                       scores.previous_group_scores[index++]},
+                       scores.previous_group_scores[index++], group.held_out.popular_item_count},
                       checks);
   }
 }

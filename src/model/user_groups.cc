@@ -11,10 +11,15 @@ void to_json(Json& json, const HeldOutCounts& counts) {
   json = {{"known_pair_count", counts.known_pair_count},
           {"unknown_pair_count", counts.unknown_pair_count},
           {"user_count", counts.user_count}};
+  if (counts.popular_item_count == 0) return;
+  json["popular_item_count"] = counts.popular_item_count;
+  json["vanished_item_count"] = counts.vanished_item_count;
 }
 
 void from_json(const Json& json, HeldOutCounts& counts) {
-  counts = {json.at("known_pair_count"), json.at("unknown_pair_count"), json.at("user_count")};
+  counts = {json.at("known_pair_count"), json.at("unknown_pair_count"), json.at("user_count"),
+            json.value("popular_item_count", uint64_t{0}),
+            json.value("vanished_item_count", uint64_t{0})};
 }
 
 void to_json(Json& json, const GroupCounts& counts) {

@@ -26,6 +26,9 @@ struct HeldOutCounts {
   uint64_t known_pair_count = 0;  // Their users and items have a training pair.
   uint64_t unknown_pair_count = 0;
   uint64_t user_count = 0;  // With a known pair.
+  // Only for plays with a validation time (ingest/shuffle/vanished_items.h).
+  uint64_t popular_item_count = 0;
+  uint64_t vanished_item_count = 0;
 };
 
 void to_json(Json& json, const HeldOutCounts& counts);

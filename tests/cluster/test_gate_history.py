@@ -116,11 +116,26 @@ def test_the_end_of_a_long_hit_commits(model):
     model.commit_nights(rows, [11, 12])
 
 
-@pytest.mark.xfail(strict=True, reason="the known pairs fall by less than on a quiet day")
-def test_a_few_renamed_items_are_refused(model):
+def test_a_few_renamed_items_are_refused(model, holdout):
+    model.commit_nights(ROWS, [10], holdout)
+    rows = replace_items(DAYS > 10, rename_ids, 0.12)
+    for day in (11, 12, 13):
+        model.expect_refusal("unknown_rows", rows, *model.list_options(day), holdout)
+    model.commit_nights(ROWS, [14], holdout)
+
+
+def test_a_few_renamed_items_of_one_market_are_refused(model):
     model.commit_nights(ROWS, [10])
-    rows = replace_items(DAYS == 11, rename_ids, 0.12)
-    model.expect_refusal("unknown_rows", rows, *model.list_options(11))
+    rows = replace_items((ROWS.user_id < 5000) & (DAYS == 11), rename_ids, 0.16)
+    model.expect_refusal("unknown_rows:BR", rows, *model.list_options(11))
+
+
+def test_removed_items_and_a_later_release_commit(model):
+    rows = ROWS[(DAYS < 11) | (ROWS.item_id % 10 > 0)]
+    album = rows[rows.time == format_day(12)].sample(frac=0.2, random_state=0)
+    rows = pd.concat([rows, album.assign(item_id=10**6 + album.index % 10)])
+    counts = model.commit_nights(rows, [10, 11, 12])["dataset"]["held_out"]
+    assert counts["vanished_item_count"] > 0.07 * counts["popular_item_count"]
 
 
 def test_exchanged_items_are_still_refused_after_the_job_has_learned_them(model, holdout):

@@ -191,6 +191,7 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
   if (context.IsRanked()) {
     facts.summary.sampled_user_count = static_cast<uint32_t>(result.sampled_hashes.size());
     facts.summary.group_sample_count = sample.size() - facts.summary.sampled_user_count;
+    if (facts.summary.has_validation_time) result.vanished_items.emplace(sample, facts.summary);
   }
   if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);
   if (!sample.empty() && facts.layout.stripe_count > 0) {
@@ -210,6 +211,7 @@ SampledSegment CollectSample(SampledSegment previous, RoundContext& context, Rou
     StripeData& stripe = result.segment.stripes[index];
     if (stripe.index + 1 == facts.layout.grid.size) stripe.core = JoinCoreParts(pieces.back());
     CollectSampledPairs(pieces[index], stripe);
+    if (result.vanished_items) context.AddTotals(result.vanished_items->CountItems(stripe));
   });
   return result;
 }
@@ -272,6 +274,7 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
 
 IngestResult FinishSegment(SampledSegment previous, RoundContext& context, RoundInput& input,
                            const Outbox& /*outbox*/) {
+  SummarizeVanishedItems(input.totals, previous.facts.summary);
   IngestResult result{previous.facts.summary, previous.facts.fingerprint,
                       previous.facts.content_digest};
   const InputFacts& facts = previous.facts;

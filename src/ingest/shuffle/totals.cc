@@ -13,6 +13,7 @@
 #include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/time_histogram.h"
 #include "ingest/shuffle/value_statistics.h"
+#include "ingest/shuffle/vanished_items.h"
 #include "model/refit.h"
 
 namespace dsgd::shuffle {
@@ -55,6 +56,7 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   sum.mutable_stripes()->MergeFrom(totals.stripes());
   sum.mutable_unshared_buckets()->MergeFrom(totals.unshared_buckets());
   MergeGroupCounts(totals, sum);
+  MergeVanishedItems(totals, sum);
   MergeCharts(totals.charts(), *sum.mutable_charts());
   MergeCountHistograms(totals.item_count_histogram(), *sum.mutable_item_count_histogram());
   sum.set_head_item_count(std::max(sum.head_item_count(), totals.head_item_count()));
