@@ -48,7 +48,7 @@ largest jobs adds 44 s at 150 MB/s if the worker sent all of it; the two other h
 |---|---|
 | No second copy before the last first one | 704, 737, 962 |
 | Second copies between nodes without first ones | 340, 458, 438 |
-| The same, with 256 MiB instead of 128 in flight per target (chosen; another draw of workers) | 97, and none after 45 s |
+| The same, with 256 MiB instead of 128 in flight per target (chosen; another draw of workers) | 97, and none after 45 s; 271 in Clang's build, whose random draws differ |
 | 256 MiB, and second copies beside a target's last first ones | 96, 137, 163; not chosen, since the simulation omits the downlink that they would share |
 | 512 MiB | 59, 420, 196, and first copies end later |
 

@@ -346,7 +346,7 @@ INSTANTIATE_TEST_SUITE_P(
         PlantedCase{"NoLease", PlantedBug::kNoLease, "^P5: .* after it last heard a leader",
                     UseOneLongPass, CutOffWorkersAtTheFirstEvent<&SimulatedCluster::on_progress>},
         PlantedCase{"NoDigestComparison", PlantedBug::kNoDigestComparison,
-                    "^P6: the model|diverged",
+                    "^P6: the (model|rmse)|diverged",
                     ReplaceFaults({{FaultKind::kRowBitFlip, Trigger::kMidPass}})},
         PlantedCase{"NoTermCheck", PlantedBug::kNoTermCheck, "^P[1235]",
                     ReplaceFaults({{FaultKind::kStaleLeader, Trigger::kBarrier}})}),

@@ -13,7 +13,7 @@ Every `node.json` of format 2 states the old default, so 25 in such a file is re
 **Cost.** A restart [copies the worker's shards and segments](../../design/handover.md#the-cost-of-a-restart). The first version also waited for a leader without a limit, and a tester found that a shutdown then hung; it now exits after 25 s without one.
 A pass or an ingest that is running continues beside the handover: pausing it would look like a broken link to the detectors.
 
-**Scripts.** The tester's slow links need most of an hour now, and the workers stayed up for the 12 minutes that were watched. At five times that rate they exited after 272 s with the version intact, where 0.6.0 lost it.
+**Result.** On the slow links of the report, a handover needs most of an hour now, and the workers stayed up for the 12 minutes that were watched. At five times that rate they exited after 272 s with the version intact, where 0.6.0 lost it.
 
 **Tests.** `tests/unit/coordinator/handover_order_test.cc`, `tests/simulation/handover_test.cc` and `tests/cluster/test_handover.py`. `OneWorkerLeavesThreeCopiesBehind` replaces the test that a restart
 copies nothing. The job of `HalfOfTheWorkersHandOverSegmentsAndACheckpoint` has 80 epochs instead of 60, since in one seed it ended before the third stage did.
