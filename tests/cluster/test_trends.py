@@ -295,3 +295,18 @@ def test_python_sets_the_exponent(log, tmp_path):
 def test_an_unusable_exponent_is_refused(log, tmp_path, options, message):
     result = run_dsgd("train", log, *options, "--output", tmp_path, expected_exit_code=2)
     assert message in result.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/model/trend-regressions.md"
+)
+def test_many_small_groups_cost_no_quality(tmp_path):
+    log = "synthetic:users=50000,items=20000,days=28,first_day=2027-01-01,seed=1"
+    options = [log, *PLAYS, "--time-column=day", "--validation-after=2027-01-28"]
+    plain = run_dsgd_json("train", *options, "--output", tmp_path / "plain")
+    ids = pd.read_parquet(tmp_path / "plain/users.parquet").id
+    groups = pd.DataFrame({"user_id": ids, "group": [f"g{index % 100}" for index in ids.index]})
+    groups.to_parquet(tmp_path / "groups.parquet")
+    options += ["--user-groups", tmp_path / "groups.parquet"]
+    grouped = run_dsgd_json("train", *options, "--output", tmp_path / "grouped")
+    assert grouped["validation"]["ndcg_at_10"] > 0.97 * plain["validation"]["ndcg_at_10"]
