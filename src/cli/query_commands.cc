@@ -153,7 +153,7 @@ class Query {
     users.Append(IdView::FromText(user_id));
     const IdIndex index(users);
     const GroupTable table = GroupTable::Read(
-        arguments_.rated_input, *model_, 1,
+        arguments_.rated_input, *model_, users,
         [&](const IdColumn& ids) { return index.FindRows(ids); }, pool_);
     for (const std::string& warning : table.warnings) AddWarning(warning);
     const GroupIndex group = table.groups[0];
@@ -164,12 +164,10 @@ class Query {
   }
 
   const EligibilityTable& RestrictItems(const std::vector<std::string>& names, GroupIndex group) {
-    eligibility_.emplace(
-        EligibilitySpec{.group_items = arguments_.group_items,
-                        .group_names = names,
-                        .item_id_type = model_->GetInfo().dataset.item_id_type,
-                        .has_text_items = model_->GetInfo().dataset.item_text_bytes > 0},
-        pool_);
+    eligibility_.emplace(EligibilitySpec{.group_items = arguments_.group_items,
+                                         .group_names = names,
+                                         .dataset = model_->GetInfo().dataset},
+                         pool_);
     query_.is_eligible = [this, group](IdView item) {
       return GroupFlags::IsSet(eligibility_->FindFlags(item), group);
     };

@@ -90,7 +90,7 @@ class Evaluation {
         users_(model, Side::kUsers, executor),
         items_(model, Side::kItems, executor),
         max_cutoff_(std::ranges::max(options.cutoffs)),
-        groups_(GroupTable::Read(options.input, model, users_.size(),
+        groups_(GroupTable::Read(options.input, model, users_.GetIds(),
                                  std::bind_front(&FactorTable::FindRows, &users_), executor)),
         chart_counter_(users_, items_, groups_, info_.seed) {}
 

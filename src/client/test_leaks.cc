@@ -85,24 +85,37 @@ void TestTimes::RefuseTrainedRows(const TrainedRows& trained) const {
 
 void RefuseTrainedPairs(const TrainedRows& trained, const TestSet& test_set,
                         const FactorTable& users, const FactorTable& items) {
-  // Users repeat some pairs in later rows, so a few matches prove nothing.
-  constexpr size_t kMinTrainedCount = 8;
-  const PairSample input_pairs = DecodePairSample(trained.dataset.pair_sample);
+  const DatasetSummary& dataset = trained.dataset;
+  const PairSample input_pairs = DecodePairSample(dataset.pair_sample);
   if (input_pairs.empty()) return;
-  // The sample includes the held-out pairs. Days identify those after a time. No test set can
-  // consist of those of a fraction, since a private hash selects them.
-  TimeWindow trained_window;
-  if (trained.dataset.has_validation_time && !trained.is_refit)
-    trained_window.until = trained.dataset.first_validation_time.value_or(INT64_MIN);
+  const PairSample held_out_pairs = DecodePairSample(dataset.held_out_pair_sample);
   const PairSample test_pairs = SampleTestPairs(test_set, users, items);
-  const size_t sampled_count = ComparePairSamples(test_pairs, input_pairs, {}).expected_count;
-  const PairOverlap overlap = ComparePairSamples(input_pairs, test_pairs, trained_window);
-  const size_t trained_count = overlap.expected_count - overlap.lost_count;
-  if (trained_count < kMinTrainedCount || 2 * trained_count <= sampled_count) return;
-  throw Error(ErrorCode::kInvalidInput,
-              "the {} has trained on {} of {} sampled test pairs; test it on other rows, and "
-              "pass all rows that it trained on as --train",
-              trained.subject, trained_count, sampled_count);
+  // `trained_pairs` are those of `sample` that were trained, if their last day is in `window`.
+  const auto check_sample = [&](const PairSample& sample, const PairSample& trained_pairs,
+                                const TimeWindow& window = {}) {
+    // Users repeat some pairs in later rows, so a few matches prove nothing.
+    constexpr size_t kMinTrainedCount = 8;
+    const size_t sampled_count = ComparePairSamples(test_pairs, sample, {}).expected_count;
+    const PairOverlap overlap = ComparePairSamples(trained_pairs, test_pairs, window);
+    const size_t trained_count = overlap.expected_count - overlap.lost_count;
+    if (trained_count < kMinTrainedCount || 2 * trained_count <= sampled_count) return;
+    throw Error(ErrorCode::kInvalidInput,
+                "the {} has trained on {} of {} sampled test pairs; test it on other rows, and "
+                "pass all rows that it trained on as --train",
+                trained.subject, trained_count, sampled_count);
+  };
+  if (trained.is_refit) {
+    // The validation inputs may be too small a part of all pairs to show in their sample.
+    check_sample(held_out_pairs, held_out_pairs);
+    const PairSample all_pairs = MergePairSamples(input_pairs, held_out_pairs);
+    return check_sample(all_pairs, all_pairs);
+  }
+  // Release 0.6.0 has only the days to identify the pairs after a time. No test set can consist of
+  // the pairs of a fraction, since a private hash selects them.
+  TimeWindow window;
+  if (dataset.has_validation_time && held_out_pairs.empty())
+    window.until = dataset.first_validation_time.value_or(INT64_MIN);
+  check_sample(input_pairs, SubtractPairSample(input_pairs, held_out_pairs), window);
 }
 
 }  // namespace dsgd

@@ -73,6 +73,11 @@ void PairSampler::AddRows(std::span<const uint64_t> hashes, std::span<const RowT
   }
 }
 
+void PairSampler::AddPair(IdView user, IdView item) {
+  const uint64_t hash = item.ComputeHash(user.ComputeHash(kUserHashKey));
+  AddRows({&hash, 1}, {});
+}
+
 PairSample PairSampler::TakeSample() {
   CompactEntries(entries_);
   return std::move(entries_);
@@ -83,6 +88,14 @@ PairSample MergePairSamples(std::span<const uint64_t> left, std::span<const uint
   entries.insert(entries.end(), right.begin(), right.end());
   CompactEntries(entries);
   return entries;
+}
+
+PairSample SubtractPairSample(PairSample sample, const PairSample& removed) {
+  std::erase_if(sample, [&](uint64_t entry) {
+    return GetEntryHash(entry) > GetMaxSampledHash(removed) ||
+           std::ranges::binary_search(removed, GetEntryHash(entry), {}, GetEntryHash);
+  });
+  return sample;
 }
 
 std::string EncodePairSample(std::span<const uint64_t> sample) {

@@ -31,6 +31,7 @@ class PairSampler {
   void AddRows(const RatingBatch& batch);
   // `times` is empty or like `hashes`, which are from HashSampledPairs.
   void AddRows(std::span<const uint64_t> hashes, std::span<const RowTime> times);
+  void AddPair(IdView user, IdView item);  // Without a time.
   PairSample TakeSample();
 
  private:
@@ -39,6 +40,9 @@ class PairSampler {
 };
 
 PairSample MergePairSamples(std::span<const uint64_t> left, std::span<const uint64_t> right);
+// Returns the pairs of `sample` that `removed` shows its input to lack. It is no uniform sample of
+// all hashes, so it can be only the `previous` of a comparison.
+PairSample SubtractPairSample(PairSample sample, const PairSample& removed);
 
 std::string EncodePairSample(std::span<const uint64_t> sample);  // As Base64.
 PairSample DecodePairSample(std::string_view text);  // Returns an empty sample for malformed text.

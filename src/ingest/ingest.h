@@ -51,7 +51,8 @@ struct IngestSpec {
   TrainingOptions options;
   std::shared_ptr<const InputSource> source;
   uint64_t max_skipped_rows = 0;
-  uint64_t min_item_pairs = 0;  // It adds rounds, so every worker needs it before the listing.
+  uint64_t min_item_pairs = 0;   // It adds rounds, so every worker needs it before the listing.
+  bool has_literal_ids = false;  // As in InputOptions.
   bool allows_only_dislikes = false;  // The events of a refresh need no positive pair.
   // Of the version that the job follows. Unless it is 0, an empty list of users fails the job.
   uint64_t previous_excluded_user_count = 0;

@@ -19,6 +19,11 @@ std::string_view RemoveZeroFraction(std::string_view text) {
   return text[point] == '.' || is_decimal_comma ? text.substr(0, point) : text;
 }
 
+bool HasZeroFraction(std::string_view text) {
+  const std::string_view integer = RemoveZeroFraction(text);
+  return integer.size() < text.size() && IdView::FromText(integer).kind != IdKind::kText;
+}
+
 bool IsNullMarker(std::string_view text) {
   static constexpr std::array<std::string_view, 10> kMarkers = {
       "NA", "N/A", "#N/A", "<NA>", "NaN", "nan", "null", "NULL", "None", "\\N"};

@@ -16,6 +16,8 @@ inline constexpr std::string_view kUserColumnNames =
 
 // Returns "13" for "13.0", "13.00" or "13,0", and any text without such a suffix unchanged.
 std::string_view RemoveZeroFraction(std::string_view text);
+// Returns whether `text` is an integer with such a suffix.
+bool HasZeroFraction(std::string_view text);
 
 // Returns whether `text` is how R, pandas, a spreadsheet or a database writes a missing value.
 bool IsNullMarker(std::string_view text);

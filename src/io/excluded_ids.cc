@@ -5,33 +5,10 @@
 #include "base/error.h"
 #include "io/csv_id.h"
 #include "io/id_list.h"
+#include "io/id_spelling.h"
 
 namespace dsgd {
 namespace {
-
-constexpr size_t kMinHexadecimalDigitCount = 16;
-constexpr size_t kUuidDigitCount = 32;
-
-// Returns the one spelling of a UUID or a hash: in lower case, without a prefix, and with hyphens
-// exactly if it has 32 digits. Returns nothing for any other id.
-std::optional<std::string> NormalizeHexadecimal(std::string_view text) {
-  if (text.size() < kMinHexadecimalDigitCount) return std::nullopt;
-  if (text.starts_with("0x") || text.starts_with("\\x")) text.remove_prefix(2);
-  // Most other ids return here, without an allocation.
-  if (!absl::ascii_isxdigit(text[0]) && text[0] != '-') return std::nullopt;
-  std::string digits;
-  digits.reserve(text.size() + 4);
-  for (const char byte : text) {
-    if (byte == '-') continue;
-    if (!absl::ascii_isxdigit(byte)) return std::nullopt;
-    digits.push_back(absl::ascii_tolower(byte));
-  }
-  if (digits.size() < kMinHexadecimalDigitCount) return std::nullopt;
-  if (digits.size() == kUuidDigitCount) {
-    for (const size_t offset : {20, 16, 12, 8}) digits.insert(offset, 1, '-');
-  }
-  return digits;
-}
 
 // Calls visit(id, is_normalized) for each id that `entry` may mean, its own included.
 void VisitReadings(const ListEntry& entry, const auto& visit) {

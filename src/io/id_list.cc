@@ -1,7 +1,6 @@
 #include "io/id_list.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -16,6 +15,7 @@
 #include "base/error.h"
 #include "io/arrow_library.h"
 #include "io/csv_id.h"
+#include "io/id_spelling.h"
 #include "io/location.h"
 #include "io/pinned_path.h"
 
@@ -113,17 +113,6 @@ void VisitTexts(const IdList& list, const auto& visit) {
 }
 
 bool HasDigit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
-
-std::string_view TrimCharacters(std::string_view text, std::string_view characters) {
-  text.remove_prefix(std::min(text.find_first_not_of(characters), text.size()));
-  return text.substr(0, text.find_last_not_of(characters) + 1);
-}
-
-// Replaces no-break spaces, and removes zero-width ones.
-std::string ReplaceInvisibleSpaces(std::string_view text) {
-  return absl::StrReplaceAll(
-      text, {{"\u00A0", " "}, {"\u202F", " "}, {"\u200B", ""}, {kByteOrderMark, ""}});
-}
 
 // Reads the entries that are not plain text. A result is valid until the next call.
 class EntryParser {

@@ -72,6 +72,7 @@ std::shared_ptr<const SegmentData> IngestSegment(const LocalTrainingSpec& spec,
                        .source = OpenInputSource(spec.input, spec.options.objective, {}),
                        .max_skipped_rows = spec.input.max_skipped_rows,
                        .min_item_pairs = spec.input.min_item_pairs,
+                       .has_literal_ids = spec.input.has_literal_ids,
                        .allows_only_dislikes = spec.allows_only_dislikes,
                        .previous_excluded_user_count =
                            previous ? previous->dataset.excluded_user_count.value_or(0) : 0,

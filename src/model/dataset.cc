@@ -35,6 +35,8 @@ void to_json(Json& json, const DatasetSummary& summary) {
   if (!summary.groups.empty())
     json.update({{"groups", summary.groups}, {"group_sample_count", summary.group_sample_count}});
   if (summary.holdout_user_fraction > 0) DSGD_WRITE_FIELD(holdout_user_fraction)
+  if (summary.item_text_bytes > 0) DSGD_WRITE_FIELD(has_zero_fraction_items)
+  if (!summary.held_out_pair_sample.empty()) DSGD_WRITE_FIELD(held_out_pair_sample)
   if (summary.has_trends) DSGD_WRITE_FIELD(has_trends)
 #define DSGD_WRITE_IF_SET(field) \
   if (summary.field) json[#field] = *summary.field;
@@ -50,6 +52,9 @@ void from_json(const Json& json, DatasetSummary& summary) {
   DSGD_READ_OPTIONAL_FIELD(group_sample_count)
   DSGD_READ_OPTIONAL_FIELD(holdout_user_fraction)
   DSGD_READ_OPTIONAL_FIELD(has_trends)
+  DSGD_READ_OPTIONAL_FIELD(held_out_pair_sample)
+  summary.has_zero_fraction_items =
+      json.value("has_zero_fraction_items", summary.item_text_bytes > 0);
 #define DSGD_READ_IF_SET(field) \
   if (json.contains(#field)) json[#field].get_to(summary.field.emplace());
   NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(DSGD_READ_IF_SET, DSGD_NULLABLE_SUMMARY_FIELDS))

@@ -69,7 +69,8 @@ struct DatasetSummary {
   IdType item_id_type = IdType::kInt64;
   uint64_t user_text_bytes = 0;  // Of all ids that are not integers.
   uint64_t item_text_bytes = 0;
-  uint64_t small_value_count = 0;  // Training values as in IsSmallValue (ingest/job_size.h).
+  bool has_zero_fraction_items = false;  // Such as 7.0. Up to release 0.6.0, any text id sets it.
+  uint64_t small_value_count = 0;        // Training values as in IsSmallValue (ingest/job_size.h).
   InputColumns columns;
   std::vector<std::string> input_warnings;
   uint64_t dislike_count = 0;       // Among the training pairs.
@@ -87,6 +88,9 @@ struct DatasetSummary {
   // The further ranked users of small groups. Their slots follow those of sampled_user_count.
   uint32_t group_sample_count = 0;
   std::string pair_sample;  // See gate/pair_sample.h. Empty before release 0.6.0.
+  // The same for the pairs that only held-out rows have, where pair_sample does not show whether
+  // they were trained: with a refit and validation inputs, or a validation time and no refit.
+  std::string held_out_pair_sample;
   // The share of the users in a sampled holdout (model/held_out_users.h), or 0 without one. With
   // one, `refit` is empty, and the statistics above include the later rows of the other users.
   double holdout_user_fraction = 0;

@@ -75,7 +75,7 @@ void to_json(Json& json, const JobStatus& status) {
       group.emplace("validation", Json::object());
       group.update(counts);
     }
-    json["dataset"].erase("pair_sample");
+    for (const char* key : {"pair_sample", "held_out_pair_sample"}) json["dataset"].erase(key);
     json["dataset"]["reused_partition_count"] = status.reused_partition_count;
   }
   if (status.comparison) json["comparison"] = *status.comparison;

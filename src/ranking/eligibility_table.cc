@@ -84,9 +84,11 @@ class EligibilityTable::Builder {
   }
 
   void ReadGroupItems(Executor& executor) {
-    ReadRows(/*has_literal_ids=*/spec_.has_text_items, executor);
-    // A model with text ids may have integer ids too, so an unquoted 7.0 also stands for 7.
-    if (spec_.has_text_items && has_zero_fraction_) ReadRows(/*has_literal_ids=*/false, executor);
+    const bool has_text_items = spec_.dataset.item_text_bytes > 0;
+    ReadRows(/*has_literal_ids=*/has_text_items, executor);
+    // If no item is spelled like 7.0, such a field has matched nothing, and stands for 7.
+    if (has_text_items && has_zero_fraction_ && !spec_.dataset.has_zero_fraction_items)
+      ReadRows(/*has_literal_ids=*/false, executor);
   }
 
   // A misspelled group would otherwise lift its users' restriction without a sign.
@@ -148,7 +150,7 @@ class EligibilityTable::Builder {
         AddBatch(batch, split);
       });
     });
-    source.CheckTableIds(spec_.item_id_type);
+    source.CheckTableIds(spec_.dataset.item_id_type);
   }
 
   static void SetFlag(std::span<uint8_t> flags, size_t group) {
@@ -184,7 +186,7 @@ class EligibilityTable::Builder {
       const IdView item = batch.items[row];
       rows.push_back({item, HashListedItem(item), group->second});
       has_rows[group->second] = true;
-      has_zero_fraction |= RemoveZeroFraction(item.text).size() < item.text.size();
+      has_zero_fraction |= HasZeroFraction(item.text);
     }
     const std::lock_guard lock(group_mutex_);
     has_zero_fraction_ |= has_zero_fraction;

@@ -10,6 +10,7 @@
 #include "base/executor.h"
 #include "ingest/shuffle/id_table.h"
 #include "io/input_source.h"
+#include "model/dataset.h"
 #include "ranking/group_flags.h"
 
 namespace dsgd {
@@ -23,8 +24,7 @@ struct EligibilitySpec {
   std::vector<std::string> group_items;  // Inputs with the columns `group` and `item_id`.
   std::vector<std::string> group_names;  // The users' groups, by GroupIndex.
   IdColumn excluded_ids;                 // They are eligible for nobody.
-  IdType item_id_type = IdType::kInt64;  // The model's.
-  bool has_text_items = false;           // Then the CSV field 7.0 is text too.
+  DatasetSummary dataset;  // The model's. Its item ids decide whether the CSV field 7.0 is 7.
   AllowedRoots roots;
   std::function<void()> report_progress = [] {};  // Thread-safe. It may throw.
 };

@@ -1,9 +1,14 @@
 #include "ranking/group_table.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <utility>
 
+#include "io/id_spelling.h"
 #include "io/query_input.h"
 #include "ranking/id_index.h"
 #include "ranking/model_ids.h"
@@ -68,37 +73,88 @@ bool HasAnyUser(const FactorSource& model, const IdColumn& users, Executor& exec
   return !FindRows(model, Side::kUsers, ids, executor).empty();
 }
 
-}  // namespace
-
-GroupTable GroupTable::Read(const InputOptions& input, const FactorSource& model, size_t user_count,
-                            const RowFinder& find_rows, Executor& executor) {
-  GroupTableBuilder builder(user_count);
-  if (input.user_groups.empty()) return std::move(builder).Finish();
+// Calls `consume` from several threads, and returns the table's warnings.
+std::vector<std::string> ScanTable(const InputOptions& input, const FactorSource& model,
+                                   const std::function<void(const RatingBatch&)>& consume,
+                                   Executor& executor) {
   InputListing listing;
-  IdColumn sampled_users;  // Those of one batch.
-  std::once_flag sampling;
   RunWithTableErrors(TableKind::kUserGroups, [&] {
     const QueryInput source(GetUserGroupOptions(input), Objective::kPlays);
     listing = source.ListSplits();
-    RunParallelFor(executor, listing.splits.size(), [&](size_t split) {
-      source.ReadSplit(listing.splits[split], [&](const RatingBatch& batch) {
-        std::call_once(sampling, [&] { sampled_users = batch.users; });
-        builder.AddBatch(batch, find_rows(batch.users));
-      });
-    });
+    RunParallelFor(executor, listing.splits.size(),
+                   [&](size_t split) { source.ReadSplit(listing.splits[split], consume); });
     source.CheckTableIds(model.GetInfo().dataset.user_id_type);
   });
+  return std::move(listing.warnings);
+}
+
+// Throws if one of `users` has no group in `table`, but another spelling of its id has a row and is
+// no user of `model`.
+void CheckSpellings(const InputOptions& input, const FactorSource& model, const IdColumn& users,
+                    const GroupTable& table, Executor& executor) {
+  const auto normalize = [&](IdView id) {
+    std::optional<std::string> text = NormalizeIdSpelling(id, input.has_literal_ids);
+    return text ? *std::move(text) : id.ToText();
+  };
+  absl::flat_hash_map<std::string, IdView> ungrouped_users;  // By normalized spelling.
+  for (size_t row = 0; row < users.size(); ++row) {
+    if (table.groups[row] == table.names.size())
+      ungrouped_users.emplace(normalize(users[row]), users[row]);
+  }
+  std::mutex mutex;
+  std::map<std::string, IdView> similar_users;  // By the table's id.
+  const auto find_similar_users = [&](const RatingBatch& batch) {
+    for (size_t row = 0; row < batch.users.size(); ++row) {
+      const auto user = ungrouped_users.find(normalize(batch.users[row]));
+      if (user == ungrouped_users.end()) continue;
+      const std::lock_guard lock(mutex);
+      similar_users.emplace(batch.users[row].ToText(), user->second);
+    }
+  };
+  ScanTable(input, model, find_similar_users, executor);
+  if (similar_users.empty()) return;
+  std::set<IdView> table_ids;
+  for (const auto& [text, user] : similar_users) table_ids.insert(IdView::FromText(text));
+  const auto known_rows = FindRows(model, Side::kUsers, table_ids, executor);
+  for (const auto& [text, user] : similar_users) {
+    const IdView table_id = IdView::FromText(text);
+    if (!known_rows.contains(table_id)) RefuseMisspelledUser(user, table_id);
+  }
+}
+
+}  // namespace
+
+GroupTable GroupTable::Read(const InputOptions& input, const FactorSource& model,
+                            const IdColumn& users, const RowFinder& find_rows, Executor& executor) {
+  GroupTableBuilder builder(users.size());
+  if (input.user_groups.empty()) return std::move(builder).Finish();
+  IdColumn sampled_users;  // Those of one batch.
+  std::once_flag sampling;
+  std::atomic<bool> has_text_ids = users.GetTextBytes() > 0;
+  const auto add_batch = [&](const RatingBatch& batch) {
+    std::call_once(sampling, [&] { sampled_users = batch.users; });
+    if (batch.users.GetTextBytes() > 0) has_text_ids = true;
+    builder.AddBatch(batch, find_rows(batch.users));
+  };
+  std::vector<std::string> warnings = ScanTable(input, model, add_batch, executor);
   GroupTable table = std::move(builder).Finish();
-  table.warnings = std::move(listing.warnings);
-  if (table.names.empty() || table.user_counts.back() < user_count) return table;
-  if (user_count >= model.GetInfo().dataset.user_count) RefuseGroupsWithoutUsers();
+  table.warnings = std::move(warnings);
+  if (table.names.empty()) return table;
+  if (has_text_ids && table.user_counts.back() > 0)
+    CheckSpellings(input, model, users, table, executor);
+  if (table.user_counts.back() < users.size()) return table;
+  if (users.size() >= model.GetInfo().dataset.user_count) RefuseGroupsWithoutUsers();
   // No selected user has a group. The sample usually shows that another user has one.
   if (HasAnyUser(model, sampled_users, executor)) return table;
-  const IdColumn users = ListModelIds(model, Side::kUsers, executor);
-  const IdIndex index(users, &executor);
-  Read(
-      input, model, std::max<size_t>(users.size(), model.GetInfo().dataset.user_count),
-      [&](const IdColumn& ids) { return index.FindRows(ids); }, executor);
+  const IdColumn model_users = ListModelIds(model, Side::kUsers, executor);
+  const IdIndex index(model_users, &executor);
+  std::atomic<bool> has_model_user = false;
+  const auto find_model_user = [&](const RatingBatch& batch) {
+    const std::vector<uint32_t> rows = index.FindRows(batch.users);
+    if (std::ranges::count(rows, IdIndex::kNoRow) < std::ssize(rows)) has_model_user = true;
+  };
+  ScanTable(input, model, find_model_user, executor);
+  if (!has_model_user) RefuseGroupsWithoutUsers();
   return table;
 }
 

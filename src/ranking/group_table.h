@@ -18,11 +18,11 @@ struct GroupTable {
   // As IdIndex::FindRows.
   using RowFinder = std::function<std::vector<uint32_t>(const IdColumn&)>;
 
-  // Streams the table, and keeps only the users that `find_rows` maps to [0, user_count). Without
+  // Streams the table, and keeps only `users`, whose rows `find_rows` returns. Without
   // input.user_groups there are no groups. Throws as the functions of model/user_groups.h, so some
-  // user of `model` has a group.
-  static GroupTable Read(const InputOptions& input, const FactorSource& model, size_t user_count,
-                         const RowFinder& find_rows, Executor& executor);
+  // user of `model` has a group, and as RefuseMisspelledUser.
+  static GroupTable Read(const InputOptions& input, const FactorSource& model,
+                         const IdColumn& users, const RowFinder& find_rows, Executor& executor);
 
   std::vector<std::string> names;     // By GroupIndex.
   std::vector<uint64_t> user_counts;  // The same, and then that of the users without a group.

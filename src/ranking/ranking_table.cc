@@ -100,8 +100,7 @@ class TableWriter {
     if (options_.group_items.empty()) return {};
     const EligibilityTable table({.group_items = options_.group_items,
                                   .group_names = summary.groups.names,
-                                  .item_id_type = spec_.model.dataset.item_id_type,
-                                  .has_text_items = spec_.model.dataset.item_text_bytes > 0},
+                                  .dataset = spec_.model.dataset},
                                  executor_);
     std::ranges::copy(table.GetWarnings(), std::back_inserter(summary.warnings));
     return table.FindFlags(items_.GetIds());
@@ -114,7 +113,7 @@ class TableWriter {
     const IdColumn users = ConcatenateIds(std::move(part_users));
     const IdIndex index(users, &executor_);
     summary.groups = GroupTable::Read(
-        options_.rated_input, model_, users.size(),
+        options_.rated_input, model_, users,
         [&](const IdColumn& ids) { return index.FindRows(ids); }, executor_);
     summary.warnings = summary.groups.warnings;
   }

@@ -102,9 +102,20 @@ def test_a_window_without_test_rows_is_named_as_the_cause(log, tmp_path):
     assert "--since and --until select the rows of --test too" in error
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its pairs are not sampled")
 def test_a_refitted_validation_file_is_refused_without_times(log, tmp_path):
     evaluate = train(tmp_path, tmp_path / "earlier", "--validation", tmp_path / "later", "--refit")
     inputs = ["--train", tmp_path / "earlier", "--test", tmp_path / "later"]
-    if run_dsgd(*evaluate, *inputs, expected_exit_code=None).returncode == 0:
-        pytest.fail("evaluate has scored trained rows")
+    assert "sampled test pairs" in run_dsgd(*evaluate, *inputs, expected_exit_code=1).stderr
+
+
+def test_only_the_trained_part_of_a_divided_day_is_refused_without_times(log, tmp_path):
+    rows = log.assign(time=log.time + pd.to_timedelta(np.arange(len(log)) // 4 % 24, "h"))
+    rows.to_parquet(tmp_path / "log", index=False)
+    noon = f"{LAST_DAY}T12:00:00"
+    rows[(rows.time >= LAST_DAY) & (rows.time < noon)].to_parquet(tmp_path / "morning", index=False)
+    rows[rows.time >= noon].to_parquet(tmp_path / "afternoon", index=False)
+    evaluate = train(tmp_path, tmp_path / "log", SPLIT[0], f"--validation-after={noon}")
+    evaluate += ["--train", tmp_path / "earlier", "--test"]
+    error = run_dsgd(*evaluate, tmp_path / "morning", expected_exit_code=1).stderr
+    assert "sampled test pairs" in error
+    assert run_dsgd_json(*evaluate, tmp_path / "afternoon")["ndcg_at_10"] > 0

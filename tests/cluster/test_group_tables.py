@@ -1,7 +1,5 @@
 """No fault of --user-groups or --group-items widens what a user is recommended."""
 
-import json
-
 import pandas as pd
 import pytest
 from support.local_cluster import run_dsgd, run_dsgd_json
@@ -148,13 +146,65 @@ def test_a_negative_sentinel_is_no_signed_hash(tmp_path):
     assert "does not fit the model's type uint64" in run_dsgd(*query, expected_exit_code=1).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="text ids of the table are compared as bytes")
-def test_some_text_ids_in_another_spelling_lift_no_restriction(tmp_path):
-    users = [f"{user:032x}" for user in (0xABC, 0xDEF)]
-    rows = "".join(f"{user},{item}\n" for user in users for item in (1, 2))
-    files = {"log.csv": f"user_id,item_id\n{rows}"}
-    files["users/0.csv"] = format_groups([users[0], users[1].upper()])
+def test_a_float_id_selects_only_the_item_with_its_text(tmp_path):
+    files = {"log.csv": "user_id,item_id\n1,podcast\n1,7\n2,7.0\n2,8\n"}
+    files["users/0.csv"] = format_groups([1, 2])
+    files["licensed/current/0.csv"] = "group,item_id\nDE,7.0\nDE,8\n"
     options = write_tables(tmp_path, files)
     run_dsgd("train", tmp_path / "log.csv", *JOB, "--output", tmp_path / "model")
-    query = ["recommend", tmp_path / "model", "--user", users[1], "--json", *options]
-    assert len(json.loads(run_dsgd(*query, expected_exit_code=None).stdout).get("items", [])) < 2
+    result = run_dsgd_json("recommend", tmp_path / "model", "--user=1", *options)
+    assert sorted(item["id"] for item in result["items"]) == ["7.0", "8"]
+
+
+UUID = "0a1b2c3d-0000-4000-8000-00000000cdef"
+TEXT_USERS = [f"user-{user}" for user in USERS]
+
+
+def write_text_users(tmp_path, log_users, table_users):
+    rows = "".join(f"{user},{item}\n" for user in TEXT_USERS + log_users for item in (1, 2))
+    files = {"log.csv": f"user_id,item_id\n{rows}"}
+    files["users/0.csv"] = format_groups(TEXT_USERS + table_users)
+    return write_tables(tmp_path, files)
+
+
+@pytest.mark.parametrize(
+    ("user", "table_user"),
+    [
+        (UUID, UUID.upper()),
+        (UUID.upper(), UUID),
+        (UUID.replace("-", ""), f"{{{UUID.upper()}}}"),
+        ("ada@example.org", "Ada@example.org"),
+        ("007", "7"),
+        ("7", "7.0"),
+    ],
+)
+def test_some_text_ids_in_another_spelling_lift_no_restriction(tmp_path, user, table_user):
+    options = write_text_users(tmp_path, [user], [table_user])
+    train = ["train", tmp_path / "log.csv", *JOB, "--grid-size=7"]
+    run_dsgd(*train, "--output", tmp_path / "model")
+    query, output = ["recommend", tmp_path / "model", *options], ["--output", tmp_path / "output"]
+    for command in [
+        [*train, *options[:2], *output],
+        [*query, "--all-users", *output],
+        [*query, "--user", user],
+    ]:
+        error = run_dsgd(*command, expected_exit_code=1).stderr
+        assert f'the id "{table_user}", but no row for the user "{user}"' in error
+
+
+@pytest.mark.parametrize(
+    ("log_users", "options"), [(["Ada", "ada"], []), (["Ada"], ["--literal-ids"])]
+)
+def test_users_may_differ_only_in_letter_case(tmp_path, log_users, options):
+    options = [*options, *write_text_users(tmp_path, log_users, ["ada"])[:2]]
+    run_dsgd("train", tmp_path / "log.csv", *JOB, *options, "--output", tmp_path / "model")
+    assert run_dsgd_json("recommend", tmp_path / "model", "--user=Ada", *options)["group"] is None
+
+
+def test_workers_find_the_other_spelling_of_a_user(start_cluster, tmp_path):
+    cluster = start_cluster(3, "--meta-nodes=1", "--threads=1")
+    for user in ["ada", "grace", "edsger", "barbara"]:
+        options = write_text_users(tmp_path, [user], [user.upper()])
+        job = ["submit", tmp_path / "log.csv", *JOB, "--grid-size=6", "--model=m", "--wait"]
+        result = cluster.run(*job, *options[:2], expected_exit_code=1)
+        assert f'no row for the user "{user}"' in result.stderr

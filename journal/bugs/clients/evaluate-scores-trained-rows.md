@@ -9,7 +9,10 @@
 **Fix.** The sample has each pair's last day, so the pairs before a held-out time count as trained. A fraction is selected by a private hash, so no test set can consist of it,
 and all pairs count. Both checks also run on the refresh's events.
 
-**Not fixed.** Without `--time-column`, the sample shows nothing about the file of `--validation FILE --refit`, or about a day that `--validation-after` divides.
-Adding that file's pairs to the sample would make the gate count them as lost on the next night, so they need a sample of their own.
+Without `--time-column`, that sample shows nothing about the file of `--validation FILE --refit`, or about a day that `--validation-after` divides.
+Adding the file's pairs to it would make the gate count them as lost on the next night. So such a job also samples the pairs that only held-out rows have: a refit has trained them, and otherwise they are
+subtracted. The sample is taken from the merged pairs, since the facts of a cached day must not depend on the validation time.
+
+**Cost.** One hash per held-out pair and 8 KB of metadata. A job with both a validation time and a refit, as the nightly one, needs neither.
 
 **Tests.** `test_evaluate_leaks.py`.

@@ -29,4 +29,5 @@ Another independent tester (a language model) found them.
 | The user -1 in `--user-groups` failed a log of uint64 hashes | Any negative id was a signed hash | The log's bound of -2^32 |
 | A list of ids like `spotify:user:1f` took 3.6 times the CPU time | Each entry passed through all tokenizers | `IsPlainId` accepts the punctuation that gives no other reading; see its unit test |
 
-If a model has both `7` and `7.0`, an unquoted `7.0` in a table of whole numbers makes both eligible; quotes select the text. Preferring the exact text would need all ids on one node.
+The second of these fixes made both `7` and `7.0` eligible in a model that has both. Preferring the exact text would need all ids on one node, so ingest now records whether any item has a zero fraction.
+If one has, or if the model has text items and is too old to say, the table is read only literally. See `test_a_float_id_selects_only_the_item_with_its_text`.

@@ -13,7 +13,22 @@ Applying the window to the snapshots was rejected: 28 days of licences are still
 
 **Cost.** A table whose id column has another known name needs `--user-column` or a new name. A query for users without a group scans the model's users again.
 A group with an unrelated name, as `GER` for `DE`, still cannot be told from one that has no restriction.
-Still open, with an expected failure: if only some text ids of the table have another spelling, such as upper case, those users have no group. In a job, the two spellings belong to different workers.
-Giving the group to both spellings would be two readings of one row.
 
 **Test.** tests/cluster/test_group_tables.py, `test_a_table_that_restricts_nobody_is_reported`.
+
+## Some ids in another spelling
+
+**Symptom.** If only some text ids of the table had another spelling, such as upper-case UUIDs, those users had no group and got all items.
+
+**Fix.** A user without a group is refused if the table has an id that is no user and has the same normalized spelling (`io/id_spelling.h`). In a job the two belong to different workers,
+so each unmatched id that is not its own normal form travels to the stripe of that form, in an existing round. A query reads the table a second time. Neither happens if every user has a group.
+
+| Option | Why not |
+|---|---|
+| Give the group to both spellings | Two readings of one row |
+| Compare the sets of spellings of the two columns | It refuses tables whose other users come from another system, and misses a mixed log |
+| Ignore `.`, `_` and `-`, as in the names of groups | `john.doe` and `john_doe` are commonly two users |
+
+**Cost.** If `Ada` has no group and the table has an unrelated `ada` without rows, the job needs `--literal-ids`, which then compares only UUIDs and hashes. Letter case beyond ASCII is not compared.
+
+**Tests.** `test_some_text_ids_in_another_spelling_lift_no_restriction` and the two after it.

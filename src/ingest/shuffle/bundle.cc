@@ -39,12 +39,12 @@ void SendPieces(const std::vector<OutgoingPiece>& pieces, const Outbox& outbox) 
   if (!bundles.empty()) outbox(std::move(bundles));
 }
 
-void SendStripeStreams(const Grid& grid, std::span<const ByteWriter> streams,
-                       const Outbox& outbox) {
+void SendStripeStreams(const Grid& grid, std::span<const ByteWriter> streams, const Outbox& outbox,
+                       uint32_t first_key) {
   std::vector<OutgoingPiece> pieces;
   for (uint32_t stripe = 0; stripe < grid.size; ++stripe) {
     if (streams[stripe].size() == 0) continue;
-    pieces.push_back({grid.GetSegment(stripe), stripe, streams[stripe].GetBytes()});
+    pieces.push_back({grid.GetSegment(stripe), first_key + stripe, streams[stripe].GetBytes()});
   }
   SendPieces(pieces, outbox);
 }

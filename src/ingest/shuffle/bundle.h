@@ -33,8 +33,10 @@ struct OutgoingPiece {
 
 // Copies `pieces`, in which equal destinations are adjacent, into bundles and sends them.
 void SendPieces(const std::vector<OutgoingPiece>& pieces, const Outbox& outbox);
-// Sends each of `streams` that is not empty to the worker of the stripe with its index as the key.
-void SendStripeStreams(const Grid& grid, std::span<const ByteWriter> streams, const Outbox& outbox);
+// Sends each of `streams` that is not empty to the worker of the stripe with its index. The key is
+// that index plus `first_key`.
+void SendStripeStreams(const Grid& grid, std::span<const ByteWriter> streams, const Outbox& outbox,
+                       uint32_t first_key = 0);
 
 // Returns 0 if `bundle` has no piece. It has at least kPaddingBytes.
 uint32_t GetFirstKey(const Buffer& bundle);

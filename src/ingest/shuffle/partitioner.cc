@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "ingest/shuffle/byte_stream.h"
+#include "io/csv_id.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -123,6 +124,7 @@ void RowWeigher::AddRow(const IdView& id, uint64_t hash, uint64_t rating_count) 
   weights_.set_max_rating_count(std::max(weights_.max_rating_count(), rating_count));
   weights_.set_text_bytes(weights_.text_bytes() + id.text.size());
   if (id.kind == IdKind::kText) weights_.set_has_text_id(true);
+  if (side_ == Side::kItems && HasZeroFraction(id.text)) weights_.set_has_zero_fraction_id(true);
   if (id.kind == IdKind::kNegative) weights_.set_has_negative_id(true);
   if (id.kind == IdKind::kUnsigned && id.bits > INT64_MAX) weights_.set_has_id_above_int64(true);
 

@@ -51,9 +51,10 @@ struct ItemExchange {
 struct GroupedRatings {
   InputFacts facts;
   std::unique_ptr<SharedIdTable> item_table;
-  std::vector<RatingGroup> groups;    // Any division of this worker's users.
+  std::vector<RatingGroup> groups;    // By stripe of hashes in group_layout.
   std::optional<SegmentItems> items;  // Of `groups`, while a round needs them.
   ItemExchange exchange;
+  Layout group_layout;  // That of `groups`. A later round may change facts.layout.
 };
 
 // A partition is empty on a worker that does not need it.

@@ -55,6 +55,11 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   MergeConcentrations(totals.concentrations(), *sum.mutable_concentrations());
   sum.mutable_stripes()->MergeFrom(totals.stripes());
   sum.mutable_unshared_buckets()->MergeFrom(totals.unshared_buckets());
+  if (!totals.held_out_pair_sample().empty()) {
+    const PairSample sample =
+        MergePairSamples(sum.held_out_pair_sample(), totals.held_out_pair_sample());
+    sum.mutable_held_out_pair_sample()->Assign(sample.begin(), sample.end());
+  }
   MergeGroupCounts(totals, sum);
   MergeVanishedItems(totals, sum);
   MergeCharts(totals.charts(), *sum.mutable_charts());

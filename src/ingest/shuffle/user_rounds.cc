@@ -7,6 +7,7 @@
 #include "gate/pair_sample.h"
 #include "ingest/cache/snapshot_merger.h"
 #include "ingest/shuffle/group_counts.h"
+#include "ingest/shuffle/group_spellings.h"
 #include "ingest/shuffle/rating_records.h"
 #include "ingest/shuffle/rounds.h"
 #include "ingest/shuffle/time_histogram.h"
@@ -101,6 +102,19 @@ void CheckListedUsers(const InputFacts& facts, RoundContext& context) {
                      [&] { RequireIntegerTableIds(evidence, facts.summary.user_id_type); });
 }
 
+// Sets the terms of DatasetSummary::held_out_pair_sample.
+void SampleHeldOutPairs(const RatingGroup& group, const GroupedRatings& ratings, bool is_refit,
+                        Totals& totals) {
+  if (is_refit == ratings.facts.summary.has_validation_time) return;
+  PairSampler sampler;
+  for (uint32_t user = 0; user < group.users.size(); ++user) {
+    for (const ItemValue pair : (is_refit ? group.added : group.validation).GetRatings(user))
+      sampler.AddPair(group.users[user], ratings.item_table->GetId(pair.item));
+  }
+  const PairSample sample = sampler.TakeSample();
+  totals.mutable_held_out_pair_sample()->Assign(sample.begin(), sample.end());
+}
+
 }  // namespace
 
 void AddGroupTotals(const RatingGroup& group, const GroupedRatings& ratings,
@@ -108,6 +122,7 @@ void AddGroupTotals(const RatingGroup& group, const GroupedRatings& ratings,
   Totals totals =
       CountValues(context.spec.options.objective, ratings.facts.summary.has_rating_weights, group);
   CountGroupUsers(group, *ratings.item_table, totals);
+  SampleHeldOutPairs(group, ratings, context.spec.options.refit, totals);
   if (MaySampleHoldout(context.spec.options))
     CountHoldoutCandidates(group, *ratings.item_table, totals);
   totals.set_training_count(group.training.GetRatingCount());
@@ -161,6 +176,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
     rules.era_scales.emplace(*rules.half_life, end.time, end.outlier_times);
     if (end.outlier_count > 0) facts.summary.input_warnings.push_back(DescribeTimeOutliers(end));
   }
+  result.group_layout = facts.layout;
   result.groups.resize(facts.layout.stripe_count);
   PartitionCache& cache = *previous.cache;
   SnapshotsBySource sources = cache.TakeSources(std::move(previous.snapshot_bundles), input.totals);
@@ -206,6 +222,7 @@ GroupedRatings WeighUsers(GroupedRatings previous, RoundContext& context, RoundI
                 "validation_fraction {} holds out all {} ratings and leaves none for training",
                 context.spec.options.validation_fraction, facts.summary.rating_count);
   }
+  facts.summary.held_out_pair_sample = EncodePairSample(input.totals.held_out_pair_sample());
   facts.summary.groups = SummarizeGroups(input.totals);
   if (facts.summary.has_validation_time || context.spec.options.validation_user_fraction) {
     facts.summary.holdout_user_fraction =
@@ -228,6 +245,8 @@ GroupedRatings WeighUsers(GroupedRatings previous, RoundContext& context, RoundI
     }
     Totals totals;
     *totals.mutable_weights() = weigher.Finish();
+    if (!facts.summary.groups.empty() && input.totals.ungrouped_user_count() > 0)
+      SendUnmatchedUsers(group, result.group_layout.grid, context, outbox);
     if (context.HasCharts(facts)) {
       SendChartScores(group, *result.item_table,
                       {facts.layout.grid, facts.summary.groups, input.totals.ungrouped_user_count(),
@@ -249,6 +268,7 @@ PlacedUsers MoveUsers(GroupedRatings previous, RoundContext& context, RoundInput
   UserStripes& users = result.users;
   users.item_table = std::move(previous.item_table);
   users.exchange = std::move(previous.exchange);
+  CheckUnmatchedUsers(previous.groups, previous.group_layout, input, context);
   users.distant_values = input.TakePieces(facts.layout);
   if (context.HasCharts(facts)) {
     context.RunParallel(facts.layout.stripe_count, [&](size_t index) {

@@ -107,6 +107,7 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
           .source = context_.open_input(),
           .max_skipped_rows = input.max_skipped_rows,
           .min_item_pairs = input.min_item_pairs,
+          .has_literal_ids = input.has_literal_ids,
           .previous_excluded_user_count = definition.previous_excluded_user_count(),
           .worker_count = static_cast<uint32_t>(hosts_.size()),
           .worker_index = index,

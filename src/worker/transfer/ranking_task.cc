@@ -79,8 +79,7 @@ std::vector<Buffer> RunEligibilityTask(const RankingTaskContext& context, const 
   const proto::transfer::Task& task = context.task;
   const DatasetSummary dataset = ModelInfo::Parse(context.metadata).dataset;
   EligibilitySpec spec{.group_items = {task.group_items().begin(), task.group_items().end()},
-                       .item_id_type = dataset.item_id_type,
-                       .has_text_items = dataset.item_text_bytes > 0,
+                       .dataset = dataset,
                        .roots = roots,
                        .report_progress = context.report_progress};
   if (!spec.group_items.empty()) {
