@@ -2,6 +2,10 @@
 // the CPU time of all threads per pair, and includes decoding the blocks and packing the column.
 #include <benchmark/benchmark.h>
 
+#include "base/simd_targets.h"
+// Highway must see the target selection first.
+#include <hwy/targets.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -11,6 +15,7 @@
 #include "large_stripes.h"
 #include "model/blocks/block_packer.h"
 #include "model/epochs/item_epoch.h"
+#include "model/epochs/items/packed_column.h"
 #include "model/epochs/items/user_planes.h"
 
 namespace dsgd {
@@ -18,6 +23,7 @@ namespace {
 
 constexpr RowLayout kLayout(128);
 constexpr float kGridSize = 2048;
+constexpr uint32_t kPartCount = 5;
 
 // The values of a job of that size whose users are those of CreateRandomRows.
 SolverParameters CreateParameters() {
@@ -41,7 +47,7 @@ std::vector<float> CreateIdentity() {
   return identity;
 }
 
-// A worker's stripes, and columns that have had one visit.
+// A worker's stripes, and the parts of columns that have had several visits.
 class LargeVisits {
  public:
   explicit LargeVisits(size_t stripe_count) : source_(kLayout, stripe_count), data_(stripe_count) {
@@ -62,19 +68,26 @@ class LargeVisits {
     });
     for (size_t stripe = 0; stripe < stripe_count; ++stripe)
       stripes_.push_back({.data = &data_[stripe], .user_rows = blocks[stripe].user_rows});
-    columns_.resize(blocks.size() / stripe_count);
-    RunParallelFor(pool, columns_.size(), [&](size_t column) {
+    parts_.resize(blocks.size() / stripe_count * kPartCount);
+    RunParallelFor(pool, parts_.size() / kPartCount, [&](size_t column) {
       StripeRows rows{
           .items = CreateItems(std::span(blocks).subspan(column * stripe_count, stripe_count))};
       epoch_.BeginStripe(CreateIdentity(), rows);
-      columns_[column] = epoch_.PackColumn(rows.items);
-      columns_[column] = RunVisit(column, pool).packed;
+      for (size_t index = column * kPartCount;
+           const Buffer& part : SplitPackedColumn(epoch_.PackColumn(rows.items, kPartCount))) {
+        parts_[index] = part;
+        for (int visit = 0; visit < 6; ++visit) parts_[index] = RunVisit(index, pool).packed;
+        ++index;
+      }
     });
   }
 
   VisitResult RunVisit(size_t index, Executor& executor) const {
-    const auto column = static_cast<uint32_t>(index % columns_.size());
-    return epoch_.RunVisit(column, columns_[column], stripes_, executor);
+    const auto part = static_cast<uint32_t>(index % parts_.size());
+    std::vector<VisitedStripe> stripes = stripes_;
+    for (VisitedStripe& stripe : stripes)
+      stripe.items = GetPartItems(LargeStripes::kColumnItemCount, part % kPartCount, kPartCount);
+    return epoch_.RunVisit(part / kPartCount, parts_[part], stripes, executor);
   }
 
  private:
@@ -98,40 +111,45 @@ class LargeVisits {
   const LargeStripes source_;
   std::vector<StripeData> data_;
   std::vector<VisitedStripe> stripes_;
-  std::vector<Buffer> columns_;
+  std::vector<Buffer> parts_;
 };
 
-// A visit has 48 stripes on 128 workers, and about 150 (8 GB) on 40.
+void SelectTargets(bool has_avx512) {
+  hwy::DisableTargets(has_avx512 ? 0 : HWY_AVX2 - 1);
+  hwy::GetChosenTarget().DeInit();
+}
+
+// A visit has 48 stripes on 128 workers, and 96 (5 GB) on 64.
 void MeasureVisits(benchmark::State& state) {
   static std::map<int64_t, LargeVisits> cache;
   if (!cache.contains(state.range(0))) cache.clear();
   const LargeVisits& visits = cache.try_emplace(state.range(0), state.range(0)).first->second;
   ThreadPool pool(state.range(1));
+  SelectTargets(state.range(2) != 0);
   double pair_count = 0;
   for (size_t index = 0; [[maybe_unused]] auto iteration : state) {
-    const VisitResult result = visits.RunVisit(index++, pool);
+    const VisitResult result = visits.RunVisit(index += kPartCount + 1, pool);
     pair_count += static_cast<double>(result.rating_count);
     state.counters["item_bytes"] =
-        static_cast<double>(result.packed.size()) / LargeStripes::kColumnItemCount;
+        static_cast<double>(result.packed.size() * kPartCount) / LargeStripes::kColumnItemCount;
   }
   state.counters["pair"] = {pair_count, benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
 }
 BENCHMARK(MeasureVisits)
-    ->ArgNames({"stripes", "threads"})
-    ->Args({48, 1})
-    ->Args({48, 4})
-    ->Args({48, 8})
-    ->Args({150, 1})
-    ->Args({150, 4})
-    ->Args({150, 8})
+    ->ArgNames({"stripes", "threads", "avx512"})
+    ->Args({48, 1, 1})
+    ->Args({96, 1, 1})
+    ->Args({96, 1, 0})
+    ->Args({96, 4, 1})
     ->MeasureProcessCPUTime()
-    ->Iterations(100)
+    ->Iterations(500)
     ->Unit(benchmark::kMillisecond);
 
 // The change of basis into planes, and back into rows.
 void MeasureUserPlanes(benchmark::State& state) {
   const ItemEpoch epoch(CreateParameters(), /*is_refit=*/false);
   StripeRows rows{.users = CreateRandomRows(kLayout, LargeStripes::kStripeUserCount)};
+  SelectTargets(state.range(1) != 0);
   for ([[maybe_unused]] auto iteration : state) {
     epoch.BeginStripe(CreateIdentity(), rows);
     JoinUserRows(kLayout, rows, /*keeps_factors=*/state.range(0) != 0);
@@ -139,8 +157,8 @@ void MeasureUserPlanes(benchmark::State& state) {
   state.SetItemsProcessed(state.iterations() * LargeStripes::kStripeUserCount);
 }
 BENCHMARK(MeasureUserPlanes)
-    ->ArgName("keeps_factors")
-    ->DenseRange(0, 1)
+    ->ArgNames({"keeps_factors", "avx512"})
+    ->ArgsProduct({{0, 1}, {0, 1}})
     ->Unit(benchmark::kMillisecond);
 
 }  // namespace

@@ -22,7 +22,10 @@ TEST(WireDecoderTest, PackedItemColumn) {
                          .rank = layout.rank,
                          .penalties = std::vector<float>(layout.padded_rank, 1),
                          .squared_step_spacing_scale = 1e-4F,
-                         .max_spacing_factor = 1},
+                         .max_spacing_factor = 1,
+                         .tail_rating_count = 1e9F,
+                         .tail_error_share = 0.1F,
+                         .slices_tail_items = true},
                         /*is_refit=*/false);
   StripeRows rows{CreateRandomRows(layout, kUserCount),
                   CreateRandomRows(layout, block.item_count + 2)};

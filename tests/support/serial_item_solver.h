@@ -18,17 +18,20 @@ namespace dsgd::serial {
 
 class ItemSolver {
  public:
-  explicit ItemSolver(const SolverParameters& parameters)
-      : plan_(parameters), width_(plan_.layout.padded_rank) {}
+  explicit ItemSolver(const SolverParameters& parameters) : plan_(parameters) {}
 
   // Returns the fixed-point sum of the weighted squared errors.
-  int64_t Solve(std::span<const BlockEntry> block, const Buffer& users, Buffer& items) const {
+  int64_t Solve(std::span<const BlockEntry> block, const Buffer& users, Buffer& items) {
     const std::vector<Rating> ratings = ListRatings(block);
     int64_t error = 0;
     for (std::span<const Rating> rest = ratings; !rest.empty();) {
       auto run =
           TakeFirst(rest, std::ranges::equal_range(rest, rest[0].item, {}, &Rating::item).size());
-      const Row item = GetRow(plan_.layout, items.mutable_data(), run[0].item);
+      Row item = GetRow(plan_.layout, items.mutable_data(), run[0].item);
+      width_ =
+          plan_.GetClass(item.state).is_sliced ? plan_.GetSliceSize() : plan_.layout.padded_rank;
+      first_factor_ = GetItemSlice(item.state) * width_;
+      item.factors = item.factors.subspan(first_factor_, width_);
       const bool is_short = run.size() <= kStepWindowSize;
       while (!run.empty()) {
         std::vector<Term> terms;
@@ -74,14 +77,14 @@ class ItemSolver {
     uint32_t header = 0;
     for (size_t bit = 0; bit < kUserHeaderBits; ++bit) header |= (user[bit] & 1U) << bit;
     int score = 0;
-    for (size_t k = 0; k < width_; ++k) score += user[k] * item.factors[k];
+    for (size_t k = 0; k < width_; ++k) score += user[first_factor_ + k] * item.factors[k];
     const float weight = (std::abs(rating.value) - plan_.parameters.value_offset) *
                          plan_.parameters.value_multiplier;
     const float residual =
         (rating.value < 0 ? 0.0F : 1.0F) -
         static_cast<float>(score) * (GetUserScale(header) * GetItemQuantum(item.state));
-    return {user, weight * residual * GetUserScale(header), weight * residual * residual,
-            weight * weight * GetUserDiscount(header)};
+    return {user + first_factor_, weight * residual * GetUserScale(header),
+            weight * residual * residual, weight * weight * GetUserDiscount(header)};
   }
 
   std::vector<int> SumWindow(std::span<const Term> terms, float magnitude) const {
@@ -109,11 +112,19 @@ class ItemSolver {
       magnitude += std::abs(term.step);
       weights += term.squared_weight;
     }
-    item.state.factor_accumulator = weights = TruncateSquaredWeights(weights);
+    int factor_sum = 0;
+    for (const int16_t factor : item.factors) factor_sum += std::abs(factor);
+    const float factor_magnitude = static_cast<float>(factor_sum) * GetItemQuantum(item.state);
+    const float share =
+        (weights - previous_weights) / (weights + item_class.initial_weight + kMinDivisor);
+    const float spacing =
+        std::sqrt(item_class.spacing * item_class.spacing +
+                  item_class.relative_variance * share * factor_magnitude * factor_magnitude);
+    item.state.factor_accumulator = weights = RoundSquaredWeights(weights);
     const std::vector<int> sum = SumWindow(terms, magnitude);
     std::vector<int> direction(width_);
     for (size_t k = 0; k < width_; ++k)
-      direction[k] = MultiplyFixed(sum[k], item_class.inverse_penalties[k]);
+      direction[k] = MultiplyFixed(sum[k], item_class.inverse_penalties[first_factor_ + k]);
     int curvature = 0;
     for (size_t k = 0; k < width_; k += 2)
       curvature += (sum[k] * direction[k] + sum[k + 1] * direction[k + 1]) >> kCurvatureShift;
@@ -126,7 +137,7 @@ class ItemSolver {
     for (; 2 * step_unit >= GetItemQuantum(item.state); retained_share /= 2)
       SetItemQuantum(2 * GetItemQuantum(item.state), item.state);
     const int length = Saturate(step_unit / GetItemQuantum(item.state) * kFixedPointOne);
-    const int shift = GetSpacingShift(item_class.spacing, item);
+    const int shift = GetSpacingShift(spacing, item);
     const int half_spacing = ((1 << shift) - GetDither(weights, 0) % 2) / 2;
     bool exceeds_limit = false;
     for (size_t k = 0; k < width_; ++k) {
@@ -164,7 +175,7 @@ class ItemSolver {
     }
     std::vector<float> factors(width_);
     for (size_t k = 0; k < width_; ++k) {
-      factors[k] = static_cast<float>(item_class.inverse_penalties[k]) *
+      factors[k] = static_cast<float>(item_class.inverse_penalties[first_factor_ + k]) *
                    (item_class.inverse_penalty_scale / kFixedPointOne) * sum[k];
     }
     const float error = SumWindowLanes(errors);
@@ -174,7 +185,7 @@ class ItemSolver {
                             static_cast<float>(item.factors[k]) * GetItemQuantum(item.state));
     }
     item.state.factor_accumulator =
-        TruncateSquaredWeights(item.state.factor_accumulator + SumWindowLanes(squared_weights));
+        RoundSquaredWeights(item.state.factor_accumulator + SumWindowLanes(squared_weights));
     StoreFactors(factors, item_class.spacing * std::sqrt(static_cast<float>(terms.size())), item);
     return error;
   }
@@ -195,7 +206,9 @@ class ItemSolver {
   }
 
   const ItemPlan plan_;
-  const size_t width_;
+  // The factors that the current item solves.
+  size_t first_factor_ = 0;
+  size_t width_ = 0;
 };
 
 }  // namespace dsgd::serial

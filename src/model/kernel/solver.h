@@ -57,6 +57,13 @@ struct SolverParameters {
   // GetSpacingFactor, times a multiple of the variance of one rating's term.
   float squared_step_spacing_scale = 0;
   float max_spacing_factor = 0;
+  // The tail is the items with fewer ratings than this. It has most of the bytes of an item epoch.
+  float tail_rating_count = 0;
+  // All steps together may add this share of an item's squared norm as further rounding error.
+  // Beyond the tail, it falls as 1 / n.
+  float tail_error_share = 0;
+  // Whether each item of the tail solves only one slice of its factors (ItemPlan::slice_count).
+  bool slices_tail_items = false;
   // A user epoch reads a compact item with log2(sqrt(n) / item_width_unit) bits per factor, but at
   // least min_item_width (model/epochs/users/item_table.h). The unit is 0 for full precision.
   float item_width_unit = 0;

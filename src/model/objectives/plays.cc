@@ -185,6 +185,11 @@ void PlanRounding(const DatasetSummary& summary, double penalty_scale, SolverPar
                             static_cast<double>(std::max<uint64_t>(summary.item_count, 1));
   solver.item_width_unit =
       static_cast<float>(std::sqrt(sqrt_count * std::sqrt(mean_count)) / kReferenceLevelCount);
+  constexpr double kTailMeanRatio = 2;
+  constexpr double kTailTypicalRatio = 0.1;
+  solver.tail_rating_count = static_cast<float>(
+      std::min(kTailMeanRatio * mean_count, kTailTypicalRatio * summary.weighted_item_ratings));
+  solver.tail_error_share = 0.05F;
 }
 
 uint32_t GetDefaultEpochs(const DatasetSummary& summary) {
@@ -315,6 +320,10 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
         static_cast<uint32_t>(schedule.history_size()) + 1 >= schedule.epochs_planned();
     solver.min_item_width = is_last ? 1 : 2;
     solver.rounds_items_to_signs = is_short && epoch_count == 0;
+    // The first item epoch of a short schedule only amplifies the directions of the tastes.
+    solver.slices_tail_items = is_short && epoch_count == 1 && schedule.epochs_planned() >= 4 &&
+                               options.early_stopping_epochs == 0;
+    if (solver.slices_tail_items) solver.tail_error_share = 0.15F;
   }
   return {.solver = std::move(solver)};
 }

@@ -7,6 +7,7 @@
 #include <hwy/targets.h>
 
 #include <random>
+#include <set>
 
 #include "base/buffer_concatenation.h"
 #include "model/epochs/items/item_codec.h"
@@ -161,6 +162,8 @@ SolverParameters CreateCompactParameters(uint32_t rank) {
   SolverParameters parameters = CreateItemParameters(rank);
   parameters.squared_step_spacing_scale = 1e-4F;
   parameters.max_spacing_factor = 0.5F;
+  parameters.tail_rating_count = 5000;
+  parameters.tail_error_share = 0.1F;
   return parameters;
 }
 
@@ -168,6 +171,15 @@ TEST(ItemEpochTest, VisitsMatchOracleAtEveryRank) {
   for (const uint32_t rank : {1, 15, 32, 33, 64, 100, 128, 160, 1024}) {
     TestColumn(CreateItemParameters(rank), 100).ExpectOracleBitsOnEveryTarget();
     TestColumn(CreateCompactParameters(rank), 100).ExpectOracleBitsOnEveryTarget();
+  }
+}
+
+TEST(ItemEpochTest, SlicedItemsMatchOracleAtEveryRank) {
+  for (const uint32_t rank : {20, 33, 96, 100, 128, 160, 256, 1024}) {
+    SolverParameters parameters = CreateCompactParameters(rank);
+    parameters.slices_tail_items = true;
+    parameters.self_weights.assign(rank, 0.1F);
+    TestColumn(parameters, 100).ExpectOracleBitsOnEveryTarget();
   }
 }
 
@@ -229,50 +241,101 @@ TEST(ItemEpochTest, HitItemNeverOvershootsItsTarget) {
   }
 }
 
-TEST(ItemEpochTest, RoundingIsUnbiasedWithOneTwelfthOfTheSquaredSpacingPerStep) {
-  constexpr RowLayout kLayout(128);
-  constexpr uint32_t kStepCount = 200;
-  constexpr uint32_t kItemCount = 50;
-  std::vector<StripeData> stripes(kStepCount);
-  for (uint32_t step = 0; step < kStepCount; ++step) {
-    std::vector<TestRating> ratings(kItemCount);
-    for (uint32_t item = 0; item < kItemCount; ++item)
-      ratings[item] = {step, item, 1 + static_cast<float>(item) / 64};
-    stripes[step].training = PackOneBlock(ratings);
+// Items that have one rating in each block. The penalties keep the scores near 0, so no step
+// corrects an earlier rounding.
+class ItemEpochRoundingTest : public testing::Test {
+ protected:
+  static constexpr RowLayout kLayout{128};
+  static constexpr uint32_t kStepCount = 200;
+  static constexpr uint32_t kItemCount = 50;
+
+  ItemEpochRoundingTest() {
+    for (uint32_t step = 0; step < kStepCount; ++step) {
+      std::vector<TestRating> ratings(kItemCount);
+      for (uint32_t item = 0; item < kItemCount; ++item)
+        ratings[item] = {step, item, 1 + static_cast<float>(item) / 64};
+      stripes_[step].training = PackOneBlock(ratings);
+    }
+    std::ranges::fill(parameters_.penalties, 1e6F);
   }
-  // The penalties keep the scores near 0, so no step corrects an earlier rounding.
-  SolverParameters parameters = CreateCompactParameters(kLayout.rank);
-  std::ranges::fill(parameters.penalties, 1e6F);
-  const auto solve = [&] {
+
+  Buffer SolveItems() const {
     StripeRows rows{CreateRandomRows(kLayout, kStepCount), CreateRandomRows(kLayout, kItemCount)};
-    const ItemEpoch epoch(parameters, /*is_refit=*/false);
+    const ItemEpoch epoch(parameters_, /*is_refit=*/false);
     epoch.BeginStripe(CreateIdentityRotation(kLayout), rows);
     std::string statistics;
-    for (const StripeData& stripe : stripes)
+    for (const StripeData& stripe : stripes_)
       epoch.RunBlock(stripe, 0, rows.users.mutable_data(), rows.items.mutable_data(), statistics);
     epoch.FinishStripe(rows);
     return rows.items;
-  };
-  parameters.squared_step_spacing_scale = 1e-10F;
-  const ItemPlan plan(parameters);
-  const Buffer compact = solve();
-  const float spacing =
-      RoundDownToPowerOfTwo(plan.GetClass(kLayout.GetState(compact.data())).spacing) *
-      plan.whitening[0];
-  parameters.squared_step_spacing_scale = 0;
-  const Buffer full = solve();
-  double sum = 0;
-  double squared_sum = 0;
-  for (size_t item = 0; item < kItemCount; ++item) {
-    const std::vector<float> expected = ReadRowFactors(kLayout, full, item);
-    for (size_t k = 0; const float factor : ReadRowFactors(kLayout, compact, item)) {
-      const double error = (factor - expected[k++]) / spacing;
-      sum += error;
-      squared_sum += error * error;
+  }
+
+  // Calls visit(item, k, factor, factor at full precision).
+  void VisitFactors(const auto& visit) {
+    const Buffer compact = SolveItems();
+    parameters_ = {.side = Side::kItems, .rank = kLayout.rank, .penalties = parameters_.penalties};
+    const Buffer full = SolveItems();
+    for (size_t item = 0; item < kItemCount; ++item) {
+      const std::vector<float> expected = ReadRowFactors(kLayout, full, item);
+      const std::vector<float> factors = ReadRowFactors(kLayout, compact, item);
+      for (size_t k = 0; k < kLayout.rank; ++k) visit(item, k, factors[k], expected[k]);
     }
   }
+
+  SolverParameters parameters_ = CreateItemParameters(kLayout.rank);
+
+ private:
+  StripeData stripes_[kStepCount];
+};
+
+TEST_F(ItemEpochRoundingTest, IsUnbiasedWithOneTwelfthOfTheSquaredSpacingPerStep) {
+  parameters_.squared_step_spacing_scale = 1e-10F;
+  parameters_.max_spacing_factor = 0.5F;
+  const ItemPlan plan(parameters_);
+  const Buffer items = SolveItems();
+  const float spacing =
+      RoundDownToPowerOfTwo(plan.GetClass(kLayout.GetState(items.data())).spacing) *
+      plan.whitening[0];
+  double sum = 0;
+  double squared_sum = 0;
+  VisitFactors([&](size_t, size_t, double factor, double expected) {
+    const double error = (factor - expected) / spacing;
+    sum += error;
+    squared_sum += error * error;
+  });
   EXPECT_NEAR(sum / (kItemCount * kLayout.rank), 0, 0.5);
   EXPECT_NEAR(squared_sum / (kItemCount * kLayout.rank * kStepCount), 1.0 / 12, 0.02);
+}
+
+TEST_F(ItemEpochRoundingTest, TailKeepsItsErrorShare) {
+  parameters_.tail_rating_count = 1e9F;
+  parameters_.tail_error_share = 0.05F;
+  double squared_error = 0;
+  double squared_norm = 0;
+  VisitFactors([&](size_t, size_t, double factor, double expected) {
+    squared_error += (factor - expected) * (factor - expected);
+    squared_norm += expected * expected;
+  });
+  // The spacing is rounded down to a power of two, which has at least a quarter of the variance.
+  EXPECT_LT(squared_error / squared_norm, 0.05);
+  EXPECT_GT(squared_error / squared_norm, 0.05 / 4);
+}
+
+TEST_F(ItemEpochRoundingTest, SlicedItemHasOneQuarterOfItsFactorsTimesFour) {
+  parameters_.tail_rating_count = 1e9F;
+  parameters_.slices_tail_items = true;
+  std::vector<std::set<size_t>> item_slices(kItemCount);
+  double squared_error = 0;
+  double squared_norm = 0;
+  VisitFactors([&](size_t item, size_t k, double factor, double expected) {
+    if (factor == 0) return;
+    item_slices[item].insert(k / kGroupSize);
+    squared_error += (factor / 4 - expected) * (factor / 4 - expected);
+    squared_norm += expected * expected;
+  });
+  EXPECT_LT(squared_error / squared_norm, 1e-3);
+  EXPECT_EQ(std::set(item_slices.begin(), item_slices.end()),
+            (std::set<std::set<size_t>>{{0}, {1}, {2}, {3}}));
 }
 
 TEST(ItemEpochTest, VisitMapsItemIndicesAndRefusesAShortColumn) {

@@ -1,6 +1,7 @@
 #include "model/epochs/items/item_codec.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <utility>
@@ -36,10 +37,12 @@ struct ItemRowHeader {
 
   uint64_t shift : 4;
   uint64_t class_index : 9;
+  uint64_t slice : 2;
   uint64_t quantum_exponent : 8;
   uint64_t squared_weights : 31 - kDroppedWeightBits;
 };
-static_assert(ItemPlan::kClassCount == 1 << 9 && 21 + 31 - kDroppedWeightBits == 48);
+static_assert(ItemPlan::kClassCount == 1 << 9 && ItemPlan::kMaxSliceCount == 1 << 2 &&
+              23 + 31 - kDroppedWeightBits == 48);
 
 // A step whose floats overflow may exceed kItemFactorLimit, on which the size of a code relies.
 HWY_INLINE Group LoadLimitedGroup(const std::byte* row, size_t index) {
@@ -74,6 +77,7 @@ class ItemChunkEncoder {
     const ItemRowHeader header{
         .shift = is_empty ? ItemRowHeader::kEmptyShift : shift % 16U,
         .class_index = ItemPlan::GetClassIndex(state),
+        .slice = GetItemSlice(state),
         .quantum_exponent = is_empty ? 0 : std::bit_cast<uint32_t>(GetItemQuantum(state)) >> 23,
         .squared_weights = std::bit_cast<uint32_t>(state.factor_accumulator) >> kDroppedWeightBits};
     std::memcpy(output_, &header, ItemRowHeader::kBytes);
@@ -164,6 +168,16 @@ class ItemChunkEncoder {
   int8_t* unary_;
 };
 
+// For each byte, the positions of its ones.
+constexpr auto kOnePositions = [] {
+  std::array<std::array<int16_t, 8>, 256> table{};
+  for (uint32_t byte = 0; byte < table.size(); ++byte) {
+    for (uint32_t rest = byte, count = 0; rest != 0; rest &= rest - 1)
+      table[byte][count++] = static_cast<int16_t>(std::countr_zero(rest));
+  }
+  return table;
+}();
+
 template <uint32_t kPaddedRank>
 class ItemChunkDecoder {
  public:
@@ -193,6 +207,7 @@ class ItemChunkDecoder {
       ReadFactors(header.shift, row);
     }
     ItemPlan::SetClassIndex(header.class_index, state);
+    SetItemSlice(header.slice, state);
     shape_.GetLayout().GetState(row) = state;
   }
 
@@ -213,26 +228,23 @@ class ItemChunkDecoder {
 
   // Sets positions_ to -1 and then the positions of the ones, modulo 2^16.
   HWY_INLINE void FindOnes(std::span<const std::byte> stream, size_t max_count) {
-    storage_ = Buffer::Allocate((1 + max_count + kGroupSize) * sizeof(int16_t));
+    const hn::FixedTag<int16_t, 8> tag;
+    RequireValid(stream.size() * 8 < max_count / kGroupSize * kMaxUnaryBits + 8, kItemChunkSubject,
+                 "size");
+    storage_ = Buffer::Allocate((1 + 8 * stream.size()) * sizeof(int16_t));
     int16_t* const positions = storage_.AsMutableSpan<int16_t>().data();
     positions[0] = -1;
-    size_t count = 0;
-    auto indices = hn::Iota(FactorTag(), 0);
-    const auto add_word = [&](const std::byte* bytes, size_t size) HWY_ATTR {
-      BitPlane bits = 0;
-      std::memcpy(&bits, bytes, size);
-      DSGD_UNROLL for (size_t part = 0; part < kPartCount; ++part) {
-        const auto mask = LoadBits(bits, part);
-        hn::StoreU(hn::Compress(indices, mask), FactorTag(), positions + 1 + count);
-        count += hn::CountTrue(FactorTag(), mask);
-        indices = hn::Add(indices, hn::Set(FactorTag(), kFactorsPerPart));
-      }
-      RequireValid(count <= max_count, kItemChunkSubject, "number of factors");
-    };
-    for (; stream.size() >= sizeof(BitPlane); stream = stream.subspan(sizeof(BitPlane)))
-      add_word(stream.data(), sizeof(BitPlane));
-    if (!stream.empty()) add_word(stream.data(), stream.size());
-    positions_ = {positions, 1 + count};
+    size_t count = 1;
+    auto first = hn::Zero(tag);
+#pragma GCC unroll 4
+    for (const std::byte byte : stream) {
+      const auto bits = static_cast<uint32_t>(byte);
+      hn::StoreU(hn::Add(hn::LoadU(tag, kOnePositions[bits].data()), first), tag,
+                 positions + count);
+      count += hwy::PopCount(bits);
+      first = hn::Add(first, hn::Set(tag, 8));
+    }
+    positions_ = {positions, count};
   }
 
   HWY_INLINE void ReadFactors(int shift, std::byte* row) {

@@ -24,16 +24,21 @@ namespace {
 template <uint32_t kPaddedRank>
 class ItemRunSolver {
  public:
-  int64_t SolveRuns(const ItemPlan& plan, const BlockRuns& block,
+  // Steps either the sliced items or the others.
+  int64_t SolveRuns(const ItemPlan& plan, bool is_sliced, const BlockRuns& block,
                     std::span<const BlockRuns::Run> runs, const std::byte* user_planes,
                     std::byte* item_rows) {
-    stepper_.Start(plan);
-    const RowShape<kPaddedRank> shape{plan.layout.rank};
+    stepper_.Start(plan, is_sliced ? plan.GetSliceSize() : plan.layout.padded_rank);
     for (size_t first = 0; first < runs.size(); first += kMaxRunCount) {
-      const auto slice = runs.subspan(first, std::min(kMaxRunCount, runs.size() - first));
-      SortRuns(slice);
-      OrderRatings(shape.GetLayout(), block.GetRatings(), slice, user_planes, item_rows);
-      StepRuns(plan, slice);
+      const auto batch = runs.subspan(first, std::min(kMaxRunCount, runs.size() - first));
+      SortRuns(batch, [&](const BlockRuns::Run& run) {
+        return plan.slice_count == 1 ||
+               plan.GetClass(plan.layout.GetState(item_rows + run.item * plan.layout.row_bytes))
+                       .is_sliced == is_sliced;
+      });
+      if (bucket_sizes_[0] == batch.size()) continue;
+      OrderRatings(plan.layout, block.GetRatings(), batch, user_planes, item_rows);
+      StepRuns(plan, batch);
     }
     return stepper_.GetError();
   }
@@ -42,10 +47,12 @@ class ItemRunSolver {
   static constexpr size_t kMaxRunCount = 2048;
   static constexpr size_t kLongBucket = kStepWindowSize + 1;
 
-  HWY_INLINE void SortRuns(std::span<const BlockRuns::Run> runs) {
+  // Bucket 0 has the runs that are not selected.
+  HWY_INLINE void SortRuns(std::span<const BlockRuns::Run> runs, const auto& is_selected) {
     bucket_sizes_.fill(0);
     for (size_t index = 0; index < runs.size(); ++index) {
-      const size_t bucket = std::min(BlockRuns::GetSize(runs[index]), kLongBucket);
+      const size_t bucket =
+          std::min(BlockRuns::GetSize(runs[index]), kLongBucket) * size_t{is_selected(runs[index])};
       buckets_[bucket][bucket_sizes_[bucket]++] = static_cast<uint16_t>(index);
     }
   }
@@ -80,7 +87,7 @@ class ItemRunSolver {
     for (size_t bucket = kStepWindowSize; bucket > 2; --bucket)
       copy_bucket(bucket, [](size_t) { return kStepWindowSize; });
     for (const size_t bucket : {2, 1}) copy_bucket(bucket, [](size_t) { return 2; });
-    ListUsers(layout, count, reinterpret_cast<const int8_t*>(user_planes));
+    ListUsers(layout, output - ordered_.data(), reinterpret_cast<const int8_t*>(user_planes));
     std::fill_n(row, kLaneCount, rows_[0]);
   }
 
@@ -141,10 +148,15 @@ class ItemRunSolver {
 int64_t SolveItemRunsOnTarget(const ItemPlan& plan, const BlockRuns& block,
                               std::span<const BlockRuns::Run> runs, const std::byte* user_planes,
                               std::byte* item_rows) {
-  return VisitPaddedRank(plan.layout.rank, [&]<uint32_t kPaddedRank>() HWY_ATTR {
-    thread_local const auto solver = std::make_unique<ItemRunSolver<kPaddedRank>>();
-    return solver->SolveRuns(plan, block, runs, user_planes, item_rows);
-  });
+  const auto solve_runs = [&](bool is_sliced, uint32_t factor_count) HWY_ATTR {
+    return VisitPaddedRank(factor_count, [&]<uint32_t kPaddedRank>() HWY_ATTR {
+      thread_local const auto solver = std::make_unique<ItemRunSolver<kPaddedRank>>();
+      return solver->SolveRuns(plan, is_sliced, block, runs, user_planes, item_rows);
+    });
+  };
+  const int64_t error = solve_runs(/*is_sliced=*/false, plan.layout.rank);
+  if (plan.slice_count == 1) return error;
+  return AddFixedPoint(error, solve_runs(/*is_sliced=*/true, plan.GetSliceSize()));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "model/epochs/items/item_plan.h"
 
 #include <cmath>
+#include <numbers>
 #include <utility>
 
 namespace dsgd {
@@ -26,12 +27,31 @@ uint32_t GetMaxStepRatings(const RowState& item) {
   return static_cast<uint32_t>(std::clamp(sqrt_count * sqrt_count / kMinStepCount, 32.F, 32768.F));
 }
 
+// A slice consists of whole groups.
+uint32_t CountItemSlices(const SolverParameters& parameters) {
+  uint32_t count = parameters.slices_tail_items ? ItemPlan::kMaxSliceCount : 1;
+  while (PadToGroups(parameters.rank) / kGroupSize % count != 0) --count;
+  return count;
+}
+
+// Returns ItemClass::relative_variance for an item with `rating_count` and `factor_count`.
+float GetRelativeVariance(const SolverParameters& parameters, float rating_count,
+                          float factor_count) {
+  // Rounding adds 1/12 of the squared spacing. Normal factors have a variance of pi/2 times their
+  // squared mean magnitude.
+  constexpr float kScale = 12 * std::numbers::pi_v<float> / 2;
+  return kScale * parameters.tail_error_share *
+         std::min(parameters.tail_rating_count / rating_count, 1.0F) /
+         (factor_count * factor_count);
+}
+
 }  // namespace
 
 ItemPlan::ItemPlan(SolverParameters solver)
     : parameters(std::move(solver)),
       layout(parameters.rank),
       whitening(ComputeItemEpochWhitening(parameters)),
+      slice_count(CountItemSlices(parameters)),
       inverse_penalties_(Buffer::Allocate(sizeof(int16_t) * kClassCount * layout.padded_rank)) {
   const std::vector<float>& penalties = parameters.penalties;
   const float single_regularization = GetSingleRatingRegularization(parameters);
@@ -54,10 +74,20 @@ ItemPlan::ItemPlan(SolverParameters solver)
       const float value = std::nearbyint(inverse / scale * kFixedPointOne);
       return static_cast<int16_t>(value >= 0 && value < kFixedPointOne ? value : 0);
     });
-    classes_.push_back({scale,
-                        std::sqrt(parameters.squared_step_spacing_scale *
-                                  parameters.GetSpacingFactor(item) * step_variance),
-                        GetMaxStepRatings(item), fixed_inverses.data()});
+    const float count = 1 / (item.GetInverseSqrtCount() * item.GetInverseSqrtCount());
+    const bool is_sliced = slice_count > 1 && count < parameters.tail_rating_count;
+    const auto gain = static_cast<float>(is_sliced ? slice_count : 1);
+    classes_.push_back(
+        {.inverse_penalty_scale = gain * scale,
+         .spacing = gain * std::sqrt(parameters.squared_step_spacing_scale *
+                                     parameters.GetSpacingFactor(item) * step_variance),
+         .relative_variance =
+             GetRelativeVariance(parameters, count, static_cast<float>(layout.rank) / gain),
+         .initial_weight =
+             KeepsPreviousItems() ? count / std::max(parameters.count_per_squared_weight, 1.0F) : 0,
+         .is_sliced = is_sliced,
+         .max_step_ratings = GetMaxStepRatings(item),
+         .inverse_penalties = fixed_inverses.data()});
   }
 }
 

@@ -3,6 +3,10 @@
 // The epoch works in a whitened basis: a user's factor k is multiplied by whitening[k], and an
 // item's is divided by it. The penalty of an item with one rating is then 1 in every dimension, so
 // all dimensions need the same precision.
+//
+// A sliced item solves one of slice_count equal ranges of its factors, with 1 / slice_count of
+// their penalties, and its other factors are 0. Its mean over the choices of the slice is the whole
+// row.
 #pragma once
 
 #include <algorithm>
@@ -22,6 +26,11 @@ struct ItemClass {
   float inverse_penalty_scale;
   // The limit on the spacing of compact factors after a step of one rating, or 0.
   float spacing;
+  // A step adds to the squared spacing this times the squared sum of the factors' magnitudes, times
+  // its share of the squared weights so far. Those start at `initial_weight`.
+  float relative_variance;
+  float initial_weight;
+  bool is_sliced;
   uint32_t max_step_ratings;
   const int16_t* inverse_penalties;  // By padded dimension, and 0 in the padding.
 };
@@ -30,6 +39,8 @@ class ItemPlan {
  public:
   // A class is a range of RowState::GetInverseSqrtCount, from 1 downwards.
   static constexpr uint32_t kClassCount = 512;
+
+  static constexpr uint32_t kMaxSliceCount = 4;
 
   explicit ItemPlan(SolverParameters parameters);
   ItemPlan(const ItemPlan&) = delete;
@@ -46,9 +57,16 @@ class ItemPlan {
   }
   const ItemClass& GetClass(const RowState& item) const { return classes_[GetClassIndex(item)]; }
 
+  uint32_t GetSliceSize() const { return layout.padded_rank / slice_count; }
+  // Returns whether an item's solution starts from anything but zeros.
+  bool KeepsPreviousItems() const {
+    return parameters.learning_rate != 1 || !parameters.self_weights.empty();
+  }
+
   const SolverParameters parameters;
   const RowLayout layout;
   const std::vector<float> whitening;  // By padded dimension.
+  const uint32_t slice_count;          // It is 1 if no item is sliced.
 
  private:
   static constexpr uint32_t kFirstClassCode = 0x3F80;  // The upper half of 1.0F.

@@ -31,14 +31,16 @@ struct OrderedRatings {
 // The compiler turns such a loop into a few vector instructions.
 #define DSGD_FOR_EACH_STEP_LANE for (size_t lane = 0; lane < kLaneCount; ++lane)
 
-// kPaddedRank is 0 if the rank is known only at run time.
+// It steps kPaddedRank factors of each item, or a number that is known only at run time if that is
+// 0.
 template <uint32_t kPaddedRank>
 class ItemStepper {
  public:
-  // Call it first. It resets the error.
-  void Start(const ItemPlan& plan) {
+  // Call it first. It resets the error. `factor_count` is the size of a slice, or the padded rank.
+  void Start(const ItemPlan& plan, uint32_t factor_count) {
     plan_ = &plan;
-    shape_ = {plan.layout.rank};
+    shape_ = {factor_count};
+    padded_rank_ = plan.layout.padded_rank;
     learning_rate_ = plan.parameters.learning_rate;
     error_ = 0;
   }
@@ -59,19 +61,23 @@ class ItemStepper {
                                   OrderedRatings ratings) {
     const size_t size = kSize == 0 ? any_size : kSize;
     for (size_t lane = 0; lane < count; ++lane) {
-      shape_.PrefetchRow(rows[count + lane]);
+      PrefetchItem(rows[count + lane]);
       const RowState& state = GetState(rows[lane]);
+      const size_t first = items_.first_factors[lane] = GetFirstFactor(state);
       const ItemClass& item_class = plan_->GetClass(state);
       items_.quanta[lane] = GetItemQuantum(state);
       items_.previous_squared_weights[lane] = state.factor_accumulator;
       items_.inverse_penalty_scales[lane] = item_class.inverse_penalty_scale;
       items_.spacings[lane] = item_class.spacing;
-      items_.inverse_penalties[lane] = item_class.inverse_penalties;
+      items_.relative_variances[lane] = item_class.relative_variance;
+      items_.initial_weights[lane] = item_class.initial_weight;
+      items_.inverse_penalties[lane] = item_class.inverse_penalties + first;
       Groups factors;
-      DSGD_FOR_EACH_GROUP factors[index] = LoadGroup(rows[lane], index);
+      DSGD_FOR_EACH_GROUP factors[index] = LoadGroup(rows[lane] + first * sizeof(int16_t), index);
+      items_.factor_magnitudes[lane] = SumMagnitudes(factors);
       for (size_t offset = 0; offset < size; ++offset) {
         windows_[offset].values[lane] = ratings.values[lane * size + offset];
-        ScoreUser(factors, ratings.users + lane * size + offset, lane, windows_[offset]);
+        ScoreUser(factors, first, ratings.users + lane * size + offset, lane, windows_[offset]);
       }
     }
     ComputeShortCoefficients(size);
@@ -79,13 +85,15 @@ class ItemStepper {
       Groups sum;
       ClearGroups(sum);
       for (size_t offset = 0; offset < size; ++offset)
-        AddUser(windows_[offset].coefficients[lane], ratings.users + lane * size + offset, sum);
+        AddUser(windows_[offset].coefficients[lane],
+                ratings.users[lane * size + offset] + items_.first_factors[lane], sum);
       SetDirection(sum, lane);
     }
     ComputeShortSteps();
     int64_t error = 0;
     for (size_t lane = 0; lane < count; ++lane) {
-      AddDirection(lane, rows[lane]);
+      AddDirection(lane, rows[lane] + items_.first_factors[lane] * sizeof(int16_t),
+                   GetState(rows[lane]));
       error += ToFixedPoint(std::min(kMaxStepError, items_.errors[lane]));
     }
     error_ = AddFixedPoint(error_, error);
@@ -94,11 +102,13 @@ class ItemStepper {
   // Takes one step on `size` ratings, one per lane.
   HWY_NOINLINE void StepLongRun(std::byte* row, size_t size, OrderedRatings ratings) {
     RowState& state = GetState(row);
+    const size_t first_factor = GetFirstFactor(state);
+    row += first_factor * sizeof(int16_t);
     const float quantum = GetItemQuantum(state);
     LongSums sums;
     DSGD_FOR_EACH_GROUP sums.users[index] = {BroadcastLanes(0), BroadcastLanes(0)};
     for (size_t first = 0; first < size; first += kLongBatchSize) {
-      SumLongBatch(row, quantum, std::min(kLongBatchSize, size - first),
+      SumLongBatch(row, first_factor, quantum, std::min(kLongBatchSize, size - first),
                    {ratings.users + first, ratings.values + first}, sums);
     }
     const ItemClass& item_class = plan_->GetClass(state);
@@ -107,7 +117,8 @@ class ItemStepper {
     const Lanes inverse_scale =
         BroadcastLanes(item_class.inverse_penalty_scale * (1 / (kFixedPointOne * kWideningFactor)));
     DSGD_FOR_EACH_GROUP {
-      const FloatGroup inverses = WidenGroup(LoadInverses(item_class.inverse_penalties, index));
+      const FloatGroup inverses =
+          WidenGroup(LoadInverses(item_class.inverse_penalties + first_factor, index));
       factors[index] = {
           MultiplyLanes(MultiplyLanes(inverses.even, inverse_scale), sums.users[index].even),
           MultiplyLanes(MultiplyLanes(inverses.odd, inverse_scale), sums.users[index].odd)};
@@ -121,10 +132,12 @@ class ItemStepper {
       factors[index] = {MultiplyAdd(length, factors[index].even, MultiplyLanes(old.even, scale)),
                         MultiplyAdd(length, factors[index].odd, MultiplyLanes(old.odd, scale))};
     }
-    state.factor_accumulator = TruncateSquaredWeights(state.factor_accumulator +
-                                                      SumLanes(LoadFloats(sums.squared_weights)));
-    StoreWhitenedItem(shape_, factors, item_class.spacing * std::sqrt(static_cast<float>(size)),
-                      GetDitherSeed(state.factor_accumulator), row);
+    state.factor_accumulator =
+        RoundSquaredWeights(state.factor_accumulator + SumLanes(LoadFloats(sums.squared_weights)));
+    SetItemQuantum(StoreWhitenedFactors(shape_, factors,
+                                        item_class.spacing * std::sqrt(static_cast<float>(size)),
+                                        GetDitherSeed(state.factor_accumulator), row),
+                   state);
     error_ = AddFixedPoint(error_, ToFixedPoint(std::min(kMaxStepError, error)));
   }
 
@@ -155,11 +168,14 @@ class ItemStepper {
   // One short run per lane.
   struct ShortRuns {
     ProductSums curvatures[kLaneCount];
+    ProductSums factor_magnitudes[kLaneCount];
     float quanta[kLaneCount];
     float squared_weights[kLaneCount];
     float previous_squared_weights[kLaneCount];
     float inverse_penalty_scales[kLaneCount];
     float spacings[kLaneCount];
+    float relative_variances[kLaneCount];
+    float initial_weights[kLaneCount];
     float errors[kLaneCount];
     float magnitudes[kLaneCount];
     uint32_t shifts[kLaneCount];  // How often the quantum doubles before the step.
@@ -169,6 +185,7 @@ class ItemStepper {
     Coefficient seeds[kLaneCount];
     Coefficient previous_seeds[kLaneCount];
     const int16_t* inverse_penalties[kLaneCount];
+    size_t first_factors[kLaneCount];
   };
 
   struct LongSums {
@@ -181,6 +198,12 @@ class ItemStepper {
     DSGD_UNROLL for (size_t offset = 0; offset < shape_.GetLayout().padded_rank;
                      offset += kCacheLineBytes)
         __builtin_prefetch(user + offset, /*rw=*/0, /*locality=*/2);
+    if (kPaddedRank < 128) __builtin_prefetch(user + padded_rank_ - 1, /*rw=*/0, /*locality=*/2);
+  }
+
+  HWY_INLINE void PrefetchItem(std::byte* row) const {
+    shape_.PrefetchRow(
+        row + (shape_.rank == padded_rank_ ? 0 : GetFirstFactor(GetState(row)) * sizeof(int16_t)));
   }
 
   // A prefetch that misses the TLB does not retire before its page walk ends, so only the walks of
@@ -191,7 +214,24 @@ class ItemStepper {
       __builtin_prefetch(users[index], /*rw=*/0, /*locality=*/2);
   }
 
-  HWY_INLINE RowState& GetState(std::byte* row) const { return shape_.GetLayout().GetState(row); }
+  HWY_INLINE RowState& GetState(std::byte* row) const {
+    return *reinterpret_cast<RowState*>(row + padded_rank_ * sizeof(int16_t));
+  }
+
+  // The limit keeps the slice of a malformed row within it.
+  HWY_INLINE size_t GetFirstFactor(const RowState& state) const {
+    const size_t size = shape_.GetLayout().padded_rank;
+    return std::min(GetItemSlice(state) * size, padded_rank_ - size);
+  }
+
+  HWY_INLINE ProductSums SumMagnitudes(const Groups& factors) const {
+    ProductAccumulator sums;
+    DSGD_FOR_EACH_GROUP {
+      DSGD_UNROLL for (const auto& part : factors[index].parts)
+          sums.Add(hn::Abs(part), hn::Set(FactorTag(), 1));
+    }
+    return sums.Finish();
+  }
 
   HWY_INLINE static Group LoadInverses(const int16_t* inverses, size_t index) {
     return LoadGroup(reinterpret_cast<const std::byte*>(inverses), index);
@@ -217,21 +257,20 @@ class ItemStepper {
     return learning_rate_ * error / (error + learning_rate_ * curvature + kMinDivisor);
   }
 
-  HWY_INLINE void ScoreUser(const Groups& factors, const int8_t* const* user, size_t lane,
-                            Window& window) const {
+  HWY_INLINE void ScoreUser(const Groups& factors, size_t first_factor, const int8_t* const* user,
+                            size_t lane, Window& window) const {
     const int8_t* const bytes = *user;
     PrefetchUser(user[OrderedRatings::kPrefetchDistance]);
     if (reinterpret_cast<uintptr_t>(user) % (OrderedRatings::kBurstSize * sizeof(*user)) == 0)
         [[unlikely]]
       PrefetchTranslations(user + OrderedRatings::kPrefetchDistance, OrderedRatings::kBurstSize);
     ProductAccumulator products;
-    DSGD_FOR_EACH_GROUP products.Add(factors[index], LoadPlaneGroup(bytes, index));
+    DSGD_FOR_EACH_GROUP products.Add(factors[index], LoadPlaneGroup(bytes + first_factor, index));
     window.products[lane] = products.Finish();
     window.headers[lane] = LoadUserHeader(bytes);
   }
 
-  HWY_INLINE void AddUser(Coefficient coefficient, const int8_t* const* user, Groups& sum) const {
-    const int8_t* const bytes = *user;
+  HWY_INLINE void AddUser(Coefficient coefficient, const int8_t* bytes, Groups& sum) const {
     const Group multiplier = BroadcastCoefficient(coefficient);
     DSGD_FOR_EACH_GROUP {
       Group factors = LoadPlaneGroup(bytes, index);
@@ -304,9 +343,25 @@ class ItemStepper {
     items_.curvatures[lane] = curvature;
   }
 
+  // Adds the term of ItemClass::relative_variance.
+  HWY_INLINE void CoarsenSpacings() {
+    int32_t magnitudes[kLaneCount];
+    SumProducts(items_.factor_magnitudes, magnitudes);
+    DSGD_FOR_EACH_STEP_LANE {
+      const float magnitude = static_cast<float>(magnitudes[lane]) * items_.quanta[lane];
+      const float weights = items_.squared_weights[lane];
+      const float share = (weights - items_.previous_squared_weights[lane]) /
+                          (weights + items_.initial_weights[lane] + kMinDivisor);
+      items_.spacings[lane] =
+          std::sqrt(items_.spacings[lane] * items_.spacings[lane] +
+                    items_.relative_variances[lane] * share * magnitude * magnitude);
+    }
+  }
+
   HWY_INLINE void ComputeShortSteps() {
     int32_t curvatures[kLaneCount];
     SumProducts(items_.curvatures, curvatures);
+    CoarsenSpacings();
     DSGD_FOR_EACH_STEP_LANE {
       const float sum_unit = items_.magnitudes[lane] * kSumUnit;
       const float direction_unit = sum_unit * items_.inverse_penalty_scales[lane];
@@ -321,7 +376,7 @@ class ItemStepper {
       items_.quanta[lane] = std::bit_cast<float>(bits);
       items_.shifts[lane] = (bits - old_bits) >> 23;
       items_.lengths[lane] = RoundCoefficient(step_unit * inverse_quantum * kFixedPointOne);
-      items_.squared_weights[lane] = TruncateSquaredWeights(items_.squared_weights[lane]);
+      items_.squared_weights[lane] = RoundSquaredWeights(items_.squared_weights[lane]);
       const uint32_t spacing = GetSpacingQuanta(items_.spacings[lane] * inverse_quantum);
       const uint32_t seed = GetDitherSeed(items_.squared_weights[lane]);
       items_.spacing_quanta[lane] = RepeatHalf(spacing);
@@ -334,7 +389,7 @@ class ItemStepper {
   }
 
   // The rounding adds a dither and subtracts that of the previous step, which halves its variance.
-  HWY_INLINE void AddDirection(size_t lane, std::byte* row) const {
+  HWY_INLINE void AddDirection(size_t lane, std::byte* row, RowState& state) const {
     if (items_.shifts[lane] > 0) [[unlikely]]
       DivideFactors(items_.shifts[lane], row);
     const Group length = BroadcastCoefficient(items_.lengths[lane]);
@@ -367,8 +422,8 @@ class ItemStepper {
       }
       quantum *= 2;
     }
-    SetItemQuantum(quantum, GetState(row));
-    GetState(row).factor_accumulator = items_.squared_weights[lane];
+    SetItemQuantum(quantum, state);
+    state.factor_accumulator = items_.squared_weights[lane];
   }
 
   // Divides by 2^shift, and rounds to the nearest integers.
@@ -378,12 +433,12 @@ class ItemStepper {
   }
 
   // Each loop has several independent windows, whose latencies overlap.
-  HWY_INLINE void SumLongBatch(const std::byte* row, float quantum, size_t size,
-                               OrderedRatings ratings, LongSums& sums) {
+  HWY_INLINE void SumLongBatch(const std::byte* row, size_t first_factor, float quantum,
+                               size_t size, OrderedRatings ratings, LongSums& sums) {
     Groups factors;
     DSGD_FOR_EACH_GROUP factors[index] = LoadGroup(row, index);
     for (size_t offset = 0; offset < size; ++offset)
-      ScoreUser(factors, ratings.users + offset, offset % kLaneCount,
+      ScoreUser(factors, first_factor, ratings.users + offset, offset % kLaneCount,
                 windows_[offset / kLaneCount]);
     float units[kLongBatchSize / kLaneCount];
     for (size_t first = 0; first < size; first += kLaneCount) {
@@ -408,7 +463,7 @@ class ItemStepper {
       Groups sum;
       ClearGroups(sum);
       for (size_t lane = 0; lane < std::min<size_t>(kLaneCount, size - first); ++lane)
-        AddUser(window.coefficients[lane], ratings.users + first + lane, sum);
+        AddUser(window.coefficients[lane], ratings.users[first + lane] + first_factor, sum);
       const Lanes unit = BroadcastLanes(units[first / kLaneCount]);
       DSGD_FOR_EACH_GROUP {
         const FloatGroup addend = WidenGroup(sum[index]);
@@ -423,6 +478,7 @@ class ItemStepper {
   Groups directions_[kLaneCount];
   const ItemPlan* plan_;
   RowShape<kPaddedRank> shape_;
+  size_t padded_rank_;
   float learning_rate_;
   int64_t error_ = 0;
 };

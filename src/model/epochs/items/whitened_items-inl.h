@@ -22,12 +22,12 @@ HWY_INLINE hn::Vec<FactorTag> ComputeDithers(hn::Vec<FactorTag> seed, size_t ind
   return hn::Mul(seed, hn::Or(hn::MulHigh(keys, keys), hn::Set(FactorTag(), 1)));
 }
 
-// Sets the factors and the quantum of `row`. Each factor is rounded down to a multiple of the
-// spacing, after a dither. Without one, a hit would lose every step below half a quantum.
+// Writes the factors to `row`, and returns their quantum. Each factor is rounded down to a multiple
+// of the spacing, after a dither. Without one, a hit would lose every step below half a quantum.
 template <uint32_t kPaddedRank>
-HWY_INLINE void StoreWhitenedItem(const RowShape<kPaddedRank>& shape_,
-                                  const typename RowShape<kPaddedRank>::FloatGroups& factors,
-                                  float spacing, uint32_t seed, std::byte* row) {
+HWY_INLINE float StoreWhitenedFactors(const RowShape<kPaddedRank>& shape_,
+                                      const typename RowShape<kPaddedRank>::FloatGroups& factors,
+                                      float spacing, uint32_t seed, std::byte* row) {
   auto maxima = hn::Zero(FloatTag());
   DSGD_FOR_EACH_GROUP {
     DSGD_UNROLL for (size_t part = 0; part < kPartCount; ++part) {
@@ -38,7 +38,6 @@ HWY_INLINE void StoreWhitenedItem(const RowShape<kPaddedRank>& shape_,
   constexpr float kMaxQuanta = kItemFactorLimit - kMaxSpacingQuanta - 2;
   const float quantum = std::max(
       kMinItemQuantum, RoundDownToPowerOfTwo(hn::ReduceMax(FloatTag(), maxima) * (2 / kMaxQuanta)));
-  SetItemQuantum(quantum, shape_.GetLayout().GetState(row));
   // These integers have the factors in their upper halves.
   const auto multiplier = hn::Set(FloatTag(), kWideningFactor / quantum);
   const uint32_t mask = GetSpacingQuanta(spacing * (1 / quantum)) - 1;
@@ -61,6 +60,7 @@ HWY_INLINE void StoreWhitenedItem(const RowShape<kPaddedRank>& shape_,
     }
     StoreGroup(rounded, row, index);
   }
+  return quantum;
 }
 
 }  // namespace dsgd::HWY_NAMESPACE

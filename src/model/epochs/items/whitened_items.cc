@@ -4,6 +4,7 @@
 #include <cstring>
 #include <vector>
 
+#include "base/hash.h"
 #include "base/simd_targets.h"
 #include "model/rows/row_math.h"
 #include "model/rows/row_transform.h"
@@ -23,7 +24,8 @@ void PackWhitenedItemOnTarget(uint32_t rank, const float* factors, float spacing
   const RowShape<0> shape_{rank};
   RowShape<0>::FloatGroups groups;
   DSGD_FOR_EACH_GROUP groups[index] = LoadFloatGroup(factors, index);
-  StoreWhitenedItem(shape_, groups, spacing, seed, row);
+  SetItemQuantum(StoreWhitenedFactors(shape_, groups, spacing, seed, row),
+                 shape_.GetLayout().GetState(row));
 }
 
 }  // namespace
@@ -62,11 +64,19 @@ void ScaleItemStart(const ItemPlan& plan, const RowState& state, float* factors)
   }
 }
 
+void KeepSlice(const ItemPlan& plan, uint32_t slice, float* factors) {
+  const size_t size = plan.GetSliceSize();
+  for (uint32_t index = 0; index < plan.slice_count; ++index) {
+    const auto gain = static_cast<float>(index == slice ? plan.slice_count : 0);
+    for (float& factor : std::span(factors + index * size, size)) factor *= gain;
+  }
+}
+
 }  // namespace
 
 void StartItemRows(const ItemPlan& plan, std::span<const float> rotation, Buffer& items) {
   const RowLayout& layout = plan.layout;
-  if (plan.parameters.learning_rate == 1 && plan.parameters.self_weights.empty()) {
+  if (!plan.KeepsPreviousItems() && plan.slice_count == 1) {
     for (size_t offset = 0; offset < items.size(); offset += layout.row_bytes) {
       std::byte* const row = items.mutable_data() + offset;
       UpdateItemCount(plan.parameters, layout.GetState(row));
@@ -81,6 +91,10 @@ void StartItemRows(const ItemPlan& plan, std::span<const float> rotation, Buffer
     const uint32_t seed = GetDitherSeed(state.factor_accumulator + factors[0]);
     UpdateItemCount(plan.parameters, state);
     ScaleItemStart(plan, state, factors);
+    if (plan.GetClass(state).is_sliced) {
+      SetItemSlice(HashCounter(seed, item) % plan.slice_count, state);
+      KeepSlice(plan, GetItemSlice(state), factors);
+    }
     HWY_DYNAMIC_DISPATCH(PackWhitenedItemOnTarget)
     (layout.rank, factors, plan.GetClass(state).spacing, seed, row);
   });
@@ -96,6 +110,7 @@ void FinishItemRows(const ItemPlan& plan, Buffer& items) {
     const auto* const integers = reinterpret_cast<const int16_t*>(row);
     for (size_t k = 0; k < factors.size(); ++k)
       factors[k] = static_cast<float>(integers[k]) * quantum * plan.whitening[k];
+    SetItemSlice(0, layout.GetState(row));
     PackFactors(layout, kSolverRangeSide, factors.data(), 1, row);
   }
 }

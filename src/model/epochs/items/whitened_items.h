@@ -1,6 +1,6 @@
 // The rows of the items during an epoch that solves them. They have the layout of ordinary rows,
 // with whitened factors in [-kItemFactorLimit, kItemFactorLimit). The state has their quantum, a
-// power of two, in place of the squared bound.
+// power of two, in place of the squared bound, and the index of their slice in place of the bias.
 #pragma once
 
 #include <algorithm>
@@ -22,11 +22,15 @@ inline constexpr float kMinItemQuantum = 0x1p-60F;
 inline float GetItemQuantum(const RowState& item) { return item.GetSquaredBound(); }
 inline void SetItemQuantum(float quantum, RowState& item) { item.SetSquaredBound(quantum); }
 
+// It is 0 unless the item is sliced.
+inline uint32_t GetItemSlice(const RowState& item) { return static_cast<int32_t>(item.bias); }
+inline void SetItemSlice(uint32_t index, RowState& item) { item.bias = static_cast<float>(index); }
+
 // The sum of an item's squared weights has this many zeros as its lowest bits, which do not travel.
-inline constexpr int kDroppedWeightBits = 4;
-inline float TruncateSquaredWeights(float sum) {
-  return std::bit_cast<float>(std::bit_cast<uint32_t>(sum) >> kDroppedWeightBits
-                                                                  << kDroppedWeightBits);
+inline constexpr int kDroppedWeightBits = 6;
+inline float RoundSquaredWeights(float sum) {
+  constexpr uint32_t kUnit = 1 << kDroppedWeightBits;
+  return std::bit_cast<float>((std::bit_cast<uint32_t>(sum) + kUnit / 2) & -kUnit);
 }
 
 // Returns the spacing of compact factors, a power of two. It and its `limit` are in quanta.
