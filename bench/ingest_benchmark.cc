@@ -6,6 +6,8 @@
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
+#include <filesystem>
+#include <fstream>
 #include <map>
 #include <memory>
 #include <string>
@@ -30,6 +32,7 @@ struct BenchmarkOptions {
   bool keeps_known_items = false;
   int night_count = 0;
   uint32_t rotation = 0;
+  std::filesystem::path snapshot_directory;
 };
 
 struct Measurement {
@@ -179,9 +182,35 @@ void PrintReport(const Measurement& measurement, const rusage& start = {}) {
              row_count / 1e6 / (user_seconds + system_seconds));
 }
 
+std::filesystem::path GetBufferPath(const BenchmarkOptions& options, size_t worker, size_t index) {
+  return options.snapshot_directory / fmt::format("{}-{}", worker, index);
+}
+
+Snapshots LoadSnapshots(const BenchmarkOptions& options) {
+  Snapshots snapshots(options.worker_count);
+  if (options.snapshot_directory.empty()) return snapshots;
+  for (size_t worker = 0; std::vector<Buffer> & buffers : snapshots) {
+    for (std::filesystem::path path;
+         std::filesystem::exists(path = GetBufferPath(options, worker, buffers.size()));) {
+      const std::span bytes =
+          buffers.emplace_back(Buffer::Allocate(std::filesystem::file_size(path))).AsMutableSpan<char>();
+      std::ifstream(path, std::ios::binary).read(bytes.data(), std::ssize(bytes));
+    }
+    ++worker;
+  }
+  return snapshots;
+}
+
+void SaveSnapshots(const BenchmarkOptions& options, const Snapshots& snapshots) {
+  for (size_t worker = 0; worker < snapshots.size(); ++worker) {
+    for (size_t index = 0; const Buffer& buffer : snapshots[worker])
+      std::ofstream(GetBufferPath(options, worker, index++), std::ios::binary) << buffer.AsText();
+  }
+}
+
 // Each night moves the window by one day, and has the snapshots of the previous one.
 void RunNights(BenchmarkOptions options) {
-  Snapshots snapshots(options.worker_count);
+  Snapshots snapshots = LoadSnapshots(options);
   for (int night = 0; night < options.night_count; ++night) {
     const rusage start = GetUsage();
     Measurement measurement = RunIngest(options, std::exchange(snapshots, {}));
@@ -192,6 +221,8 @@ void RunNights(BenchmarkOptions options) {
     fmt::print("{} partitions reused, {:.1f} MB of snapshots\n\n",
                measurement.results[0].reused_partition_count,
                static_cast<double>(byte_count) / 1e6);
+    if (!options.snapshot_directory.empty() && std::filesystem::create_directory(options.snapshot_directory))
+      SaveSnapshots(options, snapshots);
     InputOptions& input = options.input;
     for (auto* bound : {&input.since, &input.until, &input.validation_after}) {
       absl::CivilDay day;
@@ -216,6 +247,8 @@ int main(int argc, char** argv) {
   app.add_option("--until", options.input.until);
   app.add_option("--nights", options.night_count, "Consecutive windows, with the cache");
   app.add_option("--rotation", options.rotation, "Each night moves all workers this far");
+  app.add_option("--snapshot-directory", options.snapshot_directory,
+                 "The first night starts from its snapshots, or creates it for its own");
   app.add_option("--user-groups", options.input.user_groups);
   app.add_option("--half-life", options.input.half_life);
   app.add_option("--validation-after", options.input.validation_after);
