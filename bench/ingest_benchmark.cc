@@ -189,11 +189,12 @@ std::filesystem::path GetBufferPath(const BenchmarkOptions& options, size_t work
 Snapshots LoadSnapshots(const BenchmarkOptions& options) {
   Snapshots snapshots(options.worker_count);
   if (options.snapshot_directory.empty()) return snapshots;
-  for (size_t worker = 0; std::vector<Buffer> & buffers : snapshots) {
+  for (size_t worker = 0; std::vector<Buffer>& buffers : snapshots) {
     for (std::filesystem::path path;
          std::filesystem::exists(path = GetBufferPath(options, worker, buffers.size()));) {
       const std::span bytes =
-          buffers.emplace_back(Buffer::Allocate(std::filesystem::file_size(path))).AsMutableSpan<char>();
+          buffers.emplace_back(Buffer::Allocate(std::filesystem::file_size(path)))
+              .AsMutableSpan<char>();
       std::ifstream(path, std::ios::binary).read(bytes.data(), std::ssize(bytes));
     }
     ++worker;
@@ -221,7 +222,8 @@ void RunNights(BenchmarkOptions options) {
     fmt::print("{} partitions reused, {:.1f} MB of snapshots\n\n",
                measurement.results[0].reused_partition_count,
                static_cast<double>(byte_count) / 1e6);
-    if (!options.snapshot_directory.empty() && std::filesystem::create_directory(options.snapshot_directory))
+    if (!options.snapshot_directory.empty() &&
+        std::filesystem::create_directory(options.snapshot_directory))
       SaveSnapshots(options, snapshots);
     InputOptions& input = options.input;
     for (auto* bound : {&input.since, &input.until, &input.validation_after}) {

@@ -99,14 +99,10 @@ std::vector<HashedId> MergeIds(std::span<const HashedId> ids, std::span<const Ha
 
 ItemInput ItemInput::FromTable(const SharedIdTable& table, RoundContext& context) {
   constexpr size_t kPrefetchDistance = 32;
-  ItemInput input = {table.GetIndexLimit(), ItemSet(table.GetIndexLimit()),
+  ItemInput input = {table.GetIndexLimit(),
+                     SelectItems(context.executor, table.GetIndexLimit(),
+                                 [&](uint32_t item) { return table.IsUsed(item); }),
                      std::vector<Buffer>(kIdChunkCount)};
-  context.RunParallel(input.index_limit / (1 << 16) + 1, [&](size_t part) {
-    for (size_t item = part << 16; item < std::min<size_t>((part + 1) << 16, input.index_limit);
-         ++item) {
-      if (table.IsUsed(item)) input.items.Insert(item);
-    }
-  });
   const ItemOrder order =
       OrderItems(table, input.items, kIdChunkCount, context.GetKey(Side::kItems), context.executor);
   context.RunParallel(kIdChunkCount, [&](size_t number) {

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstring>
 #include <span>
 
 #include "base/buffer.h"
+#include "base/executor.h"
 #include "base/huge_pages.h"
 #include "ingest/memory_guard.h"
 
@@ -44,5 +46,15 @@ class Array {
  private:
   Buffer buffer_;
 };
+
+// The first touch of a large array's pages takes longer than most uses of it.
+template <typename T>
+void FillInParallel(Array<T>& array, const T& value, Executor& executor) {
+  constexpr size_t kPartSize = kHugePageBytes / sizeof(T);
+  RunParallelFor(executor, (array.size() + kPartSize - 1) / kPartSize, [&](size_t part) {
+    std::fill_n(&array[part * kPartSize], std::min(kPartSize, array.size() - part * kPartSize),
+                value);
+  });
+}
 
 }  // namespace dsgd::shuffle

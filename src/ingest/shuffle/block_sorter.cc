@@ -67,6 +67,51 @@ void SortRecords(std::span<WideRecord> records) {
               hwy::SortAscending());
 }
 
+// Sorts records that arrive in order of their users, so only their items need a stable sort.
+template <typename Record>
+class RecordSorter {
+ public:
+  explicit RecordSorter(RecordLayout layout)
+      : first_bit_(layout.user_bits + layout.code_bits),
+        pass_count_((layout.item_bits + kMaxDigitBits - 1) / kMaxDigitBits),
+        digit_bits_(pass_count_ == 0 ? 0 : (layout.item_bits + pass_count_ - 1) / pass_count_) {}
+
+  // The result is in `records` or in this object.
+  std::span<const Record> Sort(std::span<Record> records) {
+    const size_t digit_count = size_t{1} << digit_bits_;
+    // The second array of a larger block would not stay in the cache.
+    constexpr size_t kMaxRadixSortSize = 1 << 16;
+    if (records.size() < digit_count || records.size() > kMaxRadixSortSize) {
+      SortRecords(records);
+      return records;
+    }
+    if (scratch_.size() < records.size()) scratch_.resize(records.size());
+    std::span other(scratch_.data(), records.size());
+    for (uint32_t pass = 0; pass < pass_count_; ++pass) {
+      const auto get_digit = [shift = first_bit_ + pass * digit_bits_, digit_count](Record record) {
+        return static_cast<size_t>(record >> shift) & (digit_count - 1);
+      };
+      std::array<uint32_t, 1 << kMaxDigitBits> cursors;
+      std::fill_n(cursors.begin(), digit_count, 0);
+#pragma GCC unroll 4
+      for (const Record record : records) ++cursors[get_digit(record)];
+      std::exclusive_scan(cursors.begin(), cursors.begin() + digit_count, cursors.begin(), 0U);
+#pragma GCC unroll 4
+      for (const Record record : records) other[cursors[get_digit(record)]++] = record;
+      std::swap(records, other);
+    }
+    return records;
+  }
+
+ private:
+  static constexpr uint32_t kMaxDigitBits = 9;
+
+  const uint32_t first_bit_;
+  const uint32_t pass_count_;
+  const uint32_t digit_bits_;
+  std::vector<Record> scratch_;
+};
+
 // `ratings` have positions and final values. offsets[c + 1] is the start of column c.
 template <typename Record>
 SortedBlocks PackRatings(std::span<const std::span<ItemValue>> ratings, uint32_t column_count,
@@ -91,10 +136,10 @@ SortedBlocks PackRatings(std::span<const std::span<ItemValue>> ratings, uint32_t
       });
   SortedBlocks result = {.rating_count = offsets[column_count]};
   BlockTableWriter writer(layout, result.rating_count, column_count);
+  RecordSorter<Record> sorter(layout);
   for (uint32_t column = 0; column < column_count; ++column) {
     const std::span block(records.data() + offsets[column], records.data() + offsets[column + 1]);
-    SortRecords(block);
-    writer.AppendBlock(block);
+    writer.AppendBlock(sorter.Sort(block));
     result.largest_block_ratings = std::max<uint64_t>(result.largest_block_ratings, block.size());
   }
   records = {};
@@ -120,7 +165,7 @@ ItemPositions LocateItems(const SegmentItems& items, const SegmentRoutes& routes
                 "{} items stop at one segment, which is too many; add workers", offsets.back());
   }
   // A malformed snapshot may have pairs of an index that no bucket lists.
-  std::fill_n(result.positions.data(), items.GetIndexLimit(), static_cast<uint32_t>(no_position));
+  FillInParallel(result.positions, static_cast<uint32_t>(no_position), executor);
   RunParallelFor(executor, routes.stops.size(), [&](size_t bucket) {
     const std::span<const uint32_t> indices = items.GetBucket(bucket);
     RequireValid(routes.stops[bucket].size() == indices.size(), kIngestSubject, "stop count");

@@ -31,8 +31,8 @@ struct SortedBlocks {
 };
 
 // Packs `ratings`, which are by user index and are overwritten, with the values that
-// `convert_values` makes of theirs. It drops the ratings of items without a row. `value_spacing` is
-// as in ValueCoder.
+// `convert_values` makes of theirs. A user's items are distinct. It drops the ratings of items
+// without a row. `value_spacing` is as in ValueCoder.
 SortedBlocks SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositions& items,
                         const std::function<void(std::span<float>)>& convert_values,
                         float value_spacing);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 #include <vector>
 
 #include "ingest/shuffle/group_counts.h"
@@ -93,33 +94,45 @@ void SendChartScores(const RatingGroup& users, const SharedIdTable& item_table,
   const uint64_t hash_key = GetHashKey(spec.seed, Side::kItems);
   std::vector<ByteWriter> buckets(spec.grid.size);
   uint64_t score = 0;
-  for (size_t index = 0; index < keys.size(); ++index) {
+  const auto add_pair = [&](size_t index, const IdView& id) {
     const uint64_t key = keys[index];
     score += GetChartScore(key % 2 != 0);
-    if (index + 1 < keys.size() && keys[index + 1] >> 1 == key >> 1) continue;
-    const IdView id = item_table.GetId(static_cast<uint32_t>(key >> 1));
+    if (index + 1 < keys.size() && keys[index + 1] >> 1 == key >> 1) return;
     buckets[ReduceToRange(id.ComputeHash(hash_key), spec.grid.size)].AppendCountedId(
         id, std::exchange(score, 0) << kGroupBits | key >> 33);
-  }
+  };
+  item_table.VisitIds(keys, add_pair, [](uint64_t key) { return static_cast<uint32_t>(key >> 1); });
   SendStripeStreams(spec.grid, buckets, outbox);
 }
 
 Charts SelectChartItems(const Pieces& pieces, size_t group_count) {
-  std::vector<IdTable> items(group_count + 1);
-  std::vector<std::vector<uint64_t>> scores(items.size());
+  // The table of one group stays in the cache.
+  std::vector<std::vector<std::string_view>> group_runs(group_count + 1);
   for (const Buffer& piece : pieces) {
+    size_t previous_group = SIZE_MAX;
     for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
-      const auto [id, count] = reader.ReadCountedId();
-      const size_t group = count % (1 << kGroupBits);
-      RequireValid(group < items.size(), kIngestSubject, "group of a chart");
-      const uint32_t index = items[group].Insert(id, id.ComputeHash(MixBits(1)));
-      scores[group].resize(items[group].size());
-      scores[group][index] += count >> kGroupBits;
+      const std::string_view start = reader.GetRemainingBytes();
+      const size_t group = reader.ReadCountedId().count % (1 << kGroupBits);
+      RequireValid(group < group_runs.size(), kIngestSubject, "group of a chart");
+      std::vector<std::string_view>& runs = group_runs[group];
+      if (std::exchange(previous_group, group) != group) runs.push_back(start);
+      runs.back() = {runs.back().begin(), reader.GetRemainingBytes().begin()};
     }
   }
   Charts charts;
-  for (size_t group = 0; group < items.size(); ++group)
-    charts.Add(CreateChart(items[group], scores[group]));
+  for (const std::vector<std::string_view>& runs : group_runs) {
+    IdTable items;
+    std::vector<uint64_t> scores;
+    for (const std::string_view run : runs) {
+      for (ByteReader reader(run); !reader.IsAtEnd();) {
+        const auto [id, count] = reader.ReadCountedId();
+        const uint32_t index = items.Insert(id, id.ComputeHash(MixBits(1)));
+        if (index == scores.size()) scores.push_back(0);
+        scores[index] += count >> kGroupBits;
+      }
+    }
+    charts.Add(CreateChart(items, scores));
+  }
   return charts;
 }
 

@@ -29,14 +29,15 @@ std::map<uint32_t, std::vector<uint32_t>> ListRareItems(ItemBucket merged,
   return lists;
 }
 
-// Returns the flags by dictionary index. `replies` are by bucket.
-std::vector<bool> FlagRareItems(const SegmentItems& items, const std::vector<Pieces>& replies) {
-  std::vector<bool> is_rare(items.GetIndexLimit());
-  for (size_t bucket = 0; bucket < replies.size(); ++bucket) {
-    for (const uint32_t item : SelectListedItems(replies[bucket], items.GetBucket(bucket)))
-      is_rare[item] = true;
-  }
-  return is_rare;
+// `replies` are by bucket.
+ItemSet FindListedItems(const GroupedRatings& ratings, const std::vector<Pieces>& replies,
+                        Executor& executor) {
+  return CollectItems(executor, ratings.item_table->GetIndexLimit(), replies.size(),
+                      [&](size_t bucket, ItemSet& listed) {
+                        for (const uint32_t item : SelectListedItems(
+                                 replies[bucket], ratings.exchange.order.GetBucket(bucket)))
+                          listed.Insert(item);
+                      });
 }
 
 }  // namespace
@@ -44,13 +45,18 @@ std::vector<bool> FlagRareItems(const SegmentItems& items, const std::vector<Pie
 GroupedRatings CountItemPairs(GroupedRatings previous, RoundContext& context, RoundInput& input,
                               const Outbox& outbox) {
   DropUnsharedBuckets(input.totals, previous.exchange);
-  if (previous.groups.empty()) return previous;
-  std::vector<const RatingGroup*> groups;
-  groups.reserve(previous.groups.size());
-  for (const RatingGroup& group : previous.groups) groups.push_back(&group);
-  previous.items.emplace(*previous.item_table, groups, previous.facts.layout.grid.size,
-                         context.GetKey(Side::kItems), context.executor);
-  SendItemLists(*previous.items, previous.exchange, previous.facts.layout, context, outbox);
+  const ItemExchange& exchange = previous.exchange;
+  const auto gather_counts = std::bind_front(&RatedItems::GatherCounts, &*previous.items);
+  SendBucketPieces(previous.facts.layout, context, outbox, [&](uint32_t bucket, ByteWriter& list) {
+    const std::span<const uint32_t> items = exchange.order.GetBucket(bucket);
+    if (items.empty()) return false;
+    ItemListWriter writer(exchange.GetSharedItems(bucket).size());
+    AppendListedItems(items, exchange.GetSharedItems(bucket), gather_counts, *previous.item_table,
+                      writer);
+    writer.WriteList(list);
+    return true;
+  });
+  previous.items.reset();
   return previous;
 }
 
@@ -73,14 +79,15 @@ GroupedRatings DropRarePairs(GroupedRatings previous, RoundContext& context, Rou
   GroupedRatings result = std::move(previous);
   if (result.groups.empty()) return result;
   const InputFacts& facts = result.facts;
-  const std::vector<bool> is_rare_item =
-      FlagRareItems(*std::exchange(result.items, std::nullopt),
-                    UnpackBundles(std::move(input.bundles), 0, facts.layout.grid.size));
+  const ItemSet rare_items = FindListedItems(
+      result, UnpackBundles(std::move(input.bundles), 0, facts.layout.grid.size), context.executor);
   context.RunParallel(result.groups.size(), [&](size_t index) {
     RatingGroup& group = result.groups[index];
     std::erase_if(group.active_users, [&](uint32_t user) {
       const bool is_rare_user = group.CountUserPairs(user) < facts.pair_rules.min_user_pairs;
-      const auto is_rare = [&](ItemValue pair) { return is_rare_user || is_rare_item[pair.item]; };
+      const auto is_rare = [&](ItemValue pair) {
+        return is_rare_user || rare_items.Contains(pair.item);
+      };
       group.RemoveTrainingPairsIf(user, is_rare);
       for (UserRatings* ratings : {&group.refit, &group.added})
         ratings->RemoveRatingsIf(user, is_rare);

@@ -108,13 +108,22 @@ void HoldOutComparedPairs(const HoldoutSample& sample, const SharedIdTable& item
     unchanged.clear();
     if (const uint64_t hash = ComputeSampleHash(group.users[user]);
         hash <= sample.max_uniform_hash) {
-      const auto is_compared = [&](ItemValue pair) {
-        return pair.value > 0 && IsComparedPair(hash, items.GetId(pair.item));
+      const std::span<const ItemValue> training = group.training.GetRatings(user);
+      const auto select_pair = [&](size_t index, const IdView& item) {
+        if (training[index].value > 0 && IsComparedPair(hash, item))
+          compared.push_back(training[index]);
       };
-      const std::span<ItemValue> training = group.training.GetRatings(user);
-      if (!std::ranges::all_of(training, is_compared)) {
-        std::ranges::copy_if(training, std::back_inserter(compared), is_compared);
-        group.RemoveTrainingPairsIf(user, is_compared);
+      items.VisitIds(training, select_pair, &ItemValue::item);
+      if (compared.size() == training.size()) {
+        compared.clear();
+      } else {
+        size_t removed_count = 0;
+        group.RemoveTrainingPairsIf(user, [&](ItemValue pair) {
+          const bool is_compared =
+              removed_count < compared.size() && compared[removed_count].item == pair.item;
+          removed_count += is_compared ? 1 : 0;
+          return is_compared;
+        });
         const ChangedPairs changes(group.refit.GetRatings(user));
         changes.UpdateValues(compared);
         std::ranges::copy_if(compared, std::back_inserter(unchanged),

@@ -72,7 +72,8 @@ class IdTable {
       const Slot& slot = slots_[position];
       if (slot.hash == static_cast<uint32_t>(hash) &&
           (slot.tag & kKindMask) == GetKindTag(id.kind) &&
-          (id.kind == IdKind::kText ? ids_.GetText(slot.word) == id.text : slot.word == id.bits)) {
+          (id.kind == IdKind::kText ? AreEqualTexts(ids_.GetText(slot.word), id.text)
+                                    : slot.word == id.bits)) {
         return position;
       }
       if (slot.tag == 0) return position;

@@ -56,27 +56,27 @@ void ReadSequence(ByteReader reader, uint64_t limit, const auto& visit) {
 
 }  // namespace
 
-bool ShouldOfferIds(const IdColumn& ids) {
+OfferWriter::OfferWriter(size_t id_count, uint32_t bucket_count, uint64_t hash_key)
+    : bucket_count_(bucket_count), hash_key_(hash_key) {
+  constexpr size_t kTypicalIdBytes = 28;
+  encoded_ids_.Reserve(id_count * kTypicalIdBytes);
+  hashes_.reserve(id_count);
+}
+
+bool OfferWriter::SavesBytes() const {
   constexpr size_t kMinTextBytesPerId = 6;
   constexpr size_t kFixedBytes = 128;  // The digest, and the framing of three messages.
-  return ids.GetTextBytes() > ids.size() * kMinTextBytesPerId + kFixedBytes;
+  return text_bytes_ > hashes_.size() * kMinTextBytesPerId + kFixedBytes;
 }
 
-void WriteOffer(const IdColumn& ids, uint32_t bucket_count, uint64_t hash_key, ByteWriter& offer) {
-  ByteWriter encoded_ids;
-  WriteOfferedIds(ids, encoded_ids);
-  offer.AppendBytes(ComputeSha256(encoded_ids.GetBytes()));
+void OfferWriter::WriteOffer(ByteWriter& offer) const {
+  offer.AppendBytes(ComputeSha256(encoded_ids_.GetBytes()));
   WriteSequence(
-      ids.size(),
+      hashes_.size(),
       [&](size_t index) {
-        return GetHashInBucket(ids[index].ComputeHash(hash_key), bucket_count) >> kOfferIndexBits;
+        return GetHashInBucket(hashes_[index], bucket_count_) >> kOfferIndexBits;
       },
       offer);
-}
-
-void WriteOfferedIds(const IdColumn& ids, ByteWriter& reply) {
-  reply.Reserve(ids.GetTextBytes() + 3 * ids.size());
-  for (size_t index = 0; index < ids.size(); ++index) reply.AppendCountedId(ids[index], 0);
 }
 
 void WriteIndices(std::span<const uint32_t> indices, ByteWriter& output) {
@@ -146,7 +146,7 @@ std::optional<SharedIds> OfferedItems::VerifyIds(
   ByteWriter encoded_ids;
   for (const auto& [source, bitmap] : shared.bitmaps) {
     encoded_ids.Clear();
-    VisitSetBits(bitmap, [&](uint32_t item) { encoded_ids.AppendCountedId(shared.ids[item], 0); });
+    VisitSetBits(bitmap, [&](uint32_t item) { WriteOfferedId(shared.ids[item], encoded_ids); });
     if (ComputeSha256(encoded_ids.GetBytes()) != digests_.at(source)) return std::nullopt;
   }
   return shared;

@@ -24,11 +24,30 @@ namespace dsgd::shuffle {
 // 2,400.
 inline constexpr int kOfferedHashBits = 40;
 
-// Returns whether an offer of `ids` saves bytes.
-bool ShouldOfferIds(const IdColumn& ids);
-// `ids` are those of one bucket, in (hash, id) order.
-void WriteOffer(const IdColumn& ids, uint32_t bucket_count, uint64_t hash_key, ByteWriter& offer);
-void WriteOfferedIds(const IdColumn& ids, ByteWriter& reply);
+inline void WriteOfferedId(const IdView& id, ByteWriter& reply) { reply.AppendCountedId(id, 0); }
+
+// Encodes the offer of one bucket.
+class OfferWriter {
+ public:
+  OfferWriter(size_t id_count, uint32_t bucket_count, uint64_t hash_key);
+
+  // Call it for each of the `id_count` ids, in (hash, id) order.
+  void AppendId(const IdView& id) {
+    WriteOfferedId(id, encoded_ids_);
+    hashes_.push_back(id.ComputeHash(hash_key_));
+    text_bytes_ += id.text.size();
+  }
+  // Returns whether the offer saves bytes.
+  bool SavesBytes() const;
+  void WriteOffer(ByteWriter& offer) const;
+
+ private:
+  const uint32_t bucket_count_;
+  const uint64_t hash_key_;
+  ByteWriter encoded_ids_;
+  std::vector<uint64_t> hashes_;
+  size_t text_bytes_ = 0;
+};
 
 // Both handle an ascending sequence of indices. The second throws kCorruption unless they are below
 // `limit`.

@@ -85,16 +85,24 @@ GroupedRatings OfferItemIds(GroupedRatings previous, RoundContext& context, Roun
   facts.layout = Layout::Choose(context.spec, facts.summary.rating_count);
   facts.moves_all_users = facts.layout.grid.size != predicted_grid_size;
   facts.summary.grid_size = facts.layout.grid.size;
-  if (context.spec.worker_count == 1 || !result.item_table->HasText()) return result;
+  const uint64_t hash_key = context.GetKey(Side::kItems);
+  const SharedIdTable& item_table = *result.item_table;
+  const bool offers_ids = context.spec.worker_count > 1 && item_table.HasText();
+  if (!offers_ids && !context.FiltersItems()) return result;
+  RatedItems rated(item_table.GetIndexLimit(), result.groups,
+                   context.FiltersItems() ? context.spec.min_item_pairs : 0, context.executor);
   ItemExchange& exchange = result.exchange;
-  exchange.order = OrderItems(
-      *result.item_table, FindRatedItems(*result.item_table, result.groups, context.executor),
-      facts.layout.grid.size, context.GetKey(Side::kItems), context.executor);
+  exchange.order =
+      OrderItems(item_table, rated.GetItems(), facts.layout.grid.size, hash_key, context.executor);
+  if (context.FiltersItems()) result.items = std::move(rated);
+  if (!offers_ids) return result;
   exchange.is_shared.resize(facts.layout.grid.size);
   SendBucketPieces(facts.layout, context, outbox, [&](uint32_t bucket, ByteWriter& offer) {
-    const IdColumn ids = result.item_table->CopyIds(exchange.order.GetBucket(bucket));
-    if (!ShouldOfferIds(ids)) return false;
-    WriteOffer(ids, facts.layout.grid.size, context.GetKey(Side::kItems), offer);
+    const std::span<const uint32_t> items = exchange.order.GetBucket(bucket);
+    OfferWriter writer(items.size(), facts.layout.grid.size, hash_key);
+    item_table.VisitIds(items, [&](size_t /*index*/, const IdView& id) { writer.AppendId(id); });
+    if (!writer.SavesBytes()) return false;
+    writer.WriteOffer(offer);
     exchange.is_shared[bucket] = 1;
     return true;
   });
@@ -123,7 +131,8 @@ GroupedRatings SendItemIds(GroupedRatings previous, RoundContext& context, Round
   SendBucketPieces(layout, context, outbox, [&](uint32_t bucket, ByteWriter& reply) {
     const std::vector<uint32_t> items =
         SelectListedItems(requests[bucket], previous.exchange.GetSharedItems(bucket));
-    WriteOfferedIds(previous.item_table->CopyIds(items), reply);
+    previous.item_table->VisitIds(
+        items, [&](size_t /*index*/, const IdView& id) { WriteOfferedId(id, reply); });
     return !items.empty();
   });
   return previous;

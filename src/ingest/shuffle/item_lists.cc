@@ -6,24 +6,23 @@
 #include <functional>
 #include <span>
 
-#include "ingest/shuffle/bit_stream.h"
 #include "ingest/shuffle/id_table.h"
 
 namespace dsgd::shuffle {
 namespace {
 
 constexpr uint64_t kPackedCountLimit = UINT64_MAX / kPackedIdLimit + 1;
-constexpr uint32_t kCountOrder = 3;
 constexpr size_t kMaxPackedItemBytes = 17;
 
+// An item's index is its position in the shared ids, or follows those in order of arrival.
 class ListMerger {
  public:
   ListMerger(const SharedIds& shared, uint64_t hash_key)
-      : shared_(shared),
-        hash_key_(hash_key),
-        table_(IndexIds(shared.ids, hash_key)),
-        sums_(shared.ids.size()) {
-    RequireValid(table_.size() == sums_.size(), kIngestSubject, "list of shared ids");
+      : shared_(shared), hash_key_(hash_key), hashes_(shared.ids.size()), sums_(shared.ids.size()) {
+    for (size_t index = 0; index < hashes_.size(); ++index)
+      hashes_[index] = shared.ids[index].ComputeHash(hash_key);
+    RequireValid(std::ranges::adjacent_find(hashes_, std::greater_equal()) == hashes_.end(),
+                 kIngestSubject, "list of shared ids");
   }
 
   void AddList(uint32_t source, std::string_view list) {
@@ -58,30 +57,51 @@ class ListMerger {
   }
 
   MergedItems Finish() {
-    const IdColumn ids = table_.TakeIds();
-    std::vector<uint32_t> ranks(ids.size());
-    merged_.ids.reserve(ids.size());
-    merged_.counts.reserve(ids.size());
-    merged_.added_counts.reserve(ids.size());
-    for (const uint32_t index : SortIds(ids, hash_key_)) {
+    const IdColumn others = other_ids_.TakeIds();
+    const size_t shared_count = hashes_.size();
+    std::vector<uint32_t> ranks(sums_.size());
+    merged_.ids.reserve(sums_.size());
+    for (auto* values :
+         {&merged_.hashes, &merged_.counts, &merged_.added_counts, &merged_.recencies})
+      values->reserve(sums_.size());
+    const auto append_item = [&](size_t index, const IdView& id, uint64_t hash) {
       ranks[index] = merged_.ids.size();
-      merged_.ids.Append(ids[index]);
+      merged_.ids.Append(id);
+      merged_.hashes.push_back(hash);
       merged_.counts.push_back(sums_[index].training_code / ListedCounts::kTrainingUnit);
       merged_.is_old.push_back((sums_[index].training_code & ListedCounts::kOldFlag) != 0);
       merged_.recencies.push_back(sums_[index].recency);
       merged_.added_counts.push_back(sums_[index].added_count);
+    };
+    size_t next = 0;
+    for (const uint32_t other : SortIds(others, hash_key_)) {
+      const std::pair key(others[other].ComputeHash(hash_key_), others[other]);
+      for (; next < shared_count && std::pair(hashes_[next], shared_.ids[next]) < key; ++next)
+        append_item(next, shared_.ids[next], hashes_[next]);
+      append_item(shared_count + other, key.second, key.first);
     }
+    for (; next < shared_count; ++next) append_item(next, shared_.ids[next], hashes_[next]);
     for (const auto [index, count] : added_dislike_counts_)
       merged_.added_dislike_counts[ranks[index]] = count;
-    for (uint32_t& index : merged_.indices) index = ranks[index];
+    if (others.size() > 0) {
+      for (uint32_t& index : merged_.indices) index = ranks[index];
+    }
     return std::move(merged_);
   }
 
  private:
+  std::optional<uint32_t> FindSharedItem(const IdView& id, uint64_t hash) const {
+    const size_t index = std::ranges::lower_bound(hashes_, hash) - hashes_.begin();
+    if (index == hashes_.size() || shared_.ids[index] != id) return std::nullopt;
+    return index;
+  }
+
   uint32_t FindListedItem(const IdView& id) const {
-    const auto index = table_.Find(id, id.ComputeHash(hash_key_));
+    const uint64_t hash = id.ComputeHash(hash_key_);
+    if (const auto index = FindSharedItem(id, hash)) return *index;
+    const auto index = other_ids_.Find(id, hash);
     RequireValid(index.has_value(), kIngestSubject, "added item");
-    return *index;
+    return hashes_.size() + *index;
   }
 
   void ReadSharedItems(uint32_t source, ByteReader& reader) {
@@ -101,7 +121,10 @@ class ListMerger {
   }
 
   [[gnu::always_inline]] void AddItem(const CountedId& item) {
-    const uint32_t index = table_.Insert(item.id, item.id.ComputeHash(hash_key_));
+    const uint64_t hash = item.id.ComputeHash(hash_key_);
+    const std::optional<uint32_t> shared_index = FindSharedItem(item.id, hash);
+    const uint32_t index =
+        shared_index ? *shared_index : hashes_.size() + other_ids_.Insert(item.id, hash);
     if (index == sums_.size()) sums_.emplace_back();
     AddRecord(index, item.count);
   }
@@ -115,8 +138,9 @@ class ListMerger {
 
   const SharedIds& shared_;
   const uint64_t hash_key_;
-  IdTable table_;
-  std::vector<ListedCounts> sums_;                                // By index in table_.
+  std::vector<uint64_t> hashes_;  // Of the shared ids.
+  IdTable other_ids_;
+  std::vector<ListedCounts> sums_;                                // By index.
   absl::flat_hash_map<uint32_t, uint64_t> added_dislike_counts_;  // Likewise.
   MergedItems merged_ = {.list_offsets = {0}};
 };
@@ -136,6 +160,14 @@ std::map<uint32_t, std::string_view> IndexPiecesBySource(const Pieces& pieces,
   return contents;
 }
 
+ItemListWriter::ItemListWriter(size_t shared_item_count)
+    : shared_item_count_(shared_item_count),
+      shared_bytes_(std::make_unique_for_overwrite<char[]>(
+          shared_item_count * 2 * kMaxPackedItemBytes + kPaddingBytes)),
+      shared_bits_(shared_bytes_.get()) {
+  recencies_.reserve(shared_item_count);
+}
+
 void ItemListWriter::AppendItem(const IdView& id, ListedCounts counts) {
   const uint64_t code = counts.training_code;
   if (id.kind == IdKind::kUnsigned && id.bits < kPackedIdLimit && code < kPackedCountLimit) {
@@ -148,23 +180,16 @@ void ItemListWriter::AppendItem(const IdView& id, ListedCounts counts) {
 }
 
 void ItemListWriter::WriteList(ByteWriter& list) {
-  list.AppendUint32(shared_items_.size());
-  BitWriter bits(list.Reserve(shared_items_.size() * 2 * kMaxPackedItemBytes));
-  std::vector<uint64_t> recencies;
-  for (const auto [training_code, added_count, recency] : shared_items_) {
-    if (training_code > 0 || added_count > 0) recencies.push_back(recency);
-    bits.WriteNumber(2 * training_code + (added_count > 0 ? 1 : 0), kCountOrder + 1);
-    if (added_count > 0) bits.WriteNumber(added_count, 0);
-  }
-  list.Commit(bits.GetEnd());
+  list.AppendUint32(shared_item_count_);
+  list.AppendBytes({shared_bytes_.get(), shared_bits_.GetEnd()});
   hwy::VQSort(packed_items_.data(), packed_items_.size(), hwy::SortAscending());
   list.AppendUint32(added_items_.size());
   list.AppendBytes(added_items_.GetBytes());
   list.AppendUint32(packed_items_.size());
-  bits = BitWriter(list.Reserve(packed_items_.size() * kMaxPackedItemBytes));
+  BitWriter bits(list.Reserve(packed_items_.size() * kMaxPackedItemBytes));
   GapCoder ids;
   for (const auto [recency, item] : packed_items_) {
-    recencies.push_back(recency);
+    recencies_.push_back(recency);
     ids.WriteNext(item / kPackedCountLimit, bits);
     bits.WriteNumber(item % kPackedCountLimit, kCountOrder);
   }
@@ -173,10 +198,10 @@ void ItemListWriter::WriteList(ByteWriter& list) {
   list.AppendBytes(other_items_.GetBytes());
   list.AppendUint32(added_dislikes_.size());
   list.AppendBytes(added_dislikes_.GetBytes());
-  recencies.insert(recencies.end(), other_recencies_.begin(), other_recencies_.end());
-  if (std::ranges::all_of(recencies, std::logical_not())) return;
-  bits = BitWriter(list.Reserve(recencies.size() * kMaxPackedItemBytes));
-  for (const uint64_t recency : recencies) bits.WriteNumber(recency, 0);
+  recencies_.insert(recencies_.end(), other_recencies_.begin(), other_recencies_.end());
+  if (std::ranges::all_of(recencies_, std::logical_not())) return;
+  bits = BitWriter(list.Reserve(recencies_.size() * kMaxPackedItemBytes));
+  for (const uint64_t recency : recencies_) bits.WriteNumber(recency, 0);
   list.Commit(bits.GetEnd());
 }
 

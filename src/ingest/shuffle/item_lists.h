@@ -8,10 +8,12 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string_view>
 #include <vector>
 
 #include "base/id.h"
+#include "ingest/shuffle/bit_stream.h"
 #include "ingest/shuffle/bundle.h"
 #include "ingest/shuffle/byte_stream.h"
 #include "model/trends/item_trend.h"
@@ -46,6 +48,8 @@ struct SharedIds {
   std::map<uint32_t, std::vector<uint64_t>> bitmaps;
 };
 
+inline constexpr uint32_t kCountOrder = 3;  // Of the code of ListedCounts::training_code.
+
 // Encodes one list: a 32-bit count and that many shared items as bit-coded counts, a 32-bit size
 // and that many bytes of counted ids for the other items' added pairs, a 32-bit count and that many
 // items as gaps and bit-coded counts, a 32-bit size and that many bytes of counted ids for the
@@ -53,9 +57,16 @@ struct SharedIds {
 // bit-coded recency of each listed item unless all are 0.
 class ItemListWriter {
  public:
-  // Call it for none or all of the items in the source's bitmap of SharedIds, in that order. An
-  // item whose counts are 0 is not listed.
-  void AppendSharedItem(ListedCounts counts) { shared_items_.push_back(counts); }
+  // `shared_item_count` is 0, or that of the source's bitmap of SharedIds.
+  explicit ItemListWriter(size_t shared_item_count = 0);
+
+  // Call it for each of those, in order. An item whose counts are 0 is not listed.
+  [[gnu::always_inline]] void AppendSharedItem(ListedCounts counts) {
+    const uint64_t code = 2 * counts.training_code + (counts.added_count > 0 ? 1 : 0);
+    shared_bits_.WriteNumber(code, kCountOrder + 1);
+    if (counts.added_count > 0) shared_bits_.WriteNumber(counts.added_count, 0);
+    if (code != 0) recencies_.push_back(counts.recency);
+  }
   // Appends any other item, in any order.
   void AppendItem(const IdView& id, ListedCounts counts);
   // `count` of the added pairs of a listed item have no positive value.
@@ -65,7 +76,10 @@ class ItemListWriter {
   void WriteList(ByteWriter& list);
 
  private:
-  std::vector<ListedCounts> shared_items_;
+  size_t shared_item_count_;
+  std::unique_ptr<char[]> shared_bytes_;
+  BitWriter shared_bits_;
+  std::vector<uint64_t> recencies_;        // Of the listed items, in the order of the list.
   std::vector<hwy::K64V64> packed_items_;  // The value is the recency.
   ByteWriter other_items_;
   std::vector<uint64_t> other_recencies_;
@@ -85,6 +99,7 @@ struct MergedItems {
   }
 
   IdColumn ids;  // In (hash, id) order. A shared id may be in no list.
+  std::vector<uint64_t> hashes;
   std::vector<uint64_t> counts;
   std::vector<uint64_t> added_counts;
   absl::flat_hash_map<uint32_t, uint64_t> added_dislike_counts;  // By item, if not 0.

@@ -350,7 +350,6 @@ class RouteBuilder {
 void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const Partition& columns,
                const HeadSelector& head, const TrainingOptions& options, bool has_evaluation_routes,
                const TotalRecencySums& all_items, const Outbox& outbox) {
-  const uint64_t hash_key = GetHashKey(options.seed, Side::kItems);
   const uint32_t max_hop = options.rotation == Rotation::kWholeColumn ? 1 : kMaxHopCount;
   const ListingSegments listing(items);
   std::vector<ReplyWriter> replies(grid.segment_count);
@@ -358,12 +357,10 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
     replies[segment].stops.push_back(stop);
     if (has_evaluation_routes) replies[segment].evaluation_hops.push_back(hops);
   };
-  std::vector<uint64_t> row_hashes;
   std::vector<uint16_t> row_columns;
   for (size_t item = 0; item < items.items.counts.size(); ++item) {
     if (items.items.CountPairs(item) == 0) continue;
-    const IdView id = items.items.ids[item];
-    row_columns.push_back(columns.GetPart(id, row_hashes.emplace_back(id.ComputeHash(hash_key))));
+    row_columns.push_back(columns.GetPart(items.items.ids[item], items.items.hashes[item]));
   }
   BucketBitmapWriter bitmaps(row_columns, grid);
   std::vector<Visit> route;
@@ -387,7 +384,8 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
     const uint32_t column_code = column + (training_count == 0 ? kNewItemFlag : 0);
     PlanRoute(listing.GetListings(item), home, grid.segment_count, max_hop, route);
     if (has_evaluation_routes) PlanEvaluationRoute(grid.segment_count, max_hop, route);
-    const bool is_head = training_count > 0 && head.IsHeadItem(training_count, row_hashes[row]);
+    const bool is_head =
+        training_count > 0 && head.IsHeadItem(training_count, items.items.hashes[item]);
     uint16_t previous_hop = GetHop(route.back().segment, home, grid.segment_count);
     for (size_t index = 0; index < route.size(); ++index) {
       const Visit& visit = route[index];
@@ -417,7 +415,7 @@ void SendStops(const ItemBucket& items, uint32_t bucket, const Grid& grid, const
 
 SegmentRoutes BuildRoutes(const std::vector<Pieces>& replies, const Grid& grid, uint32_t segment,
                           bool has_evaluation_routes, Executor& executor) {
-  const size_t range_count = std::min<size_t>(grid.size, executor.GetThreadCount());
+  const size_t range_count = std::min<size_t>(grid.size, 4 * executor.GetThreadCount());
   return RouteBuilder(replies, grid, segment, has_evaluation_routes, range_count).Build(executor);
 }
 

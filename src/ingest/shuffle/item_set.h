@@ -30,6 +30,22 @@ class ItemSet {
   std::vector<uint64_t> words_;
 };
 
+// Returns the indices below `index_limit` for which `is_selected` is true.
+ItemSet SelectItems(Executor& executor, uint32_t index_limit, const auto& is_selected) {
+  constexpr uint32_t kIndicesPerTask = 1 << 16;
+  ItemSet items(index_limit);
+  RunParallelFor(executor, index_limit / kIndicesPerTask + 1, [&](size_t task) {
+    const size_t task_end = std::min<size_t>((task + 1) * kIndicesPerTask, index_limit);
+    for (size_t first = task * kIndicesPerTask; first < task_end; first += 64) {
+      uint64_t word = 0;
+      for (size_t index = std::min(first + 64, task_end); index-- > first;)
+        word = 2 * word + (is_selected(index) ? 1 : 0);
+      items.GetWords()[first / 64] = word;
+    }
+  });
+  return items;
+}
+
 // Returns the union of what insert_items(part, items) inserts for each part below `part_count`.
 ItemSet CollectItems(Executor& executor, uint32_t index_limit, size_t part_count,
                      const auto& insert_items) {

@@ -61,7 +61,9 @@ class UserRatings {
 
   template <typename Predicate>
   void RemoveRatingsIf(uint32_t user, Predicate should_remove) {
-    const size_t count = std::ranges::remove_if(GetRatings(user), should_remove).size();
+    RemoveLastRatings(user, std::ranges::remove_if(GetRatings(user), should_remove).size());
+  }
+  void RemoveLastRatings(uint32_t user, size_t count) {
     if (count == 0) return;
     ratings_[user] = ratings_[user].first(ratings_[user].size() - count);
     removed_count_ += count;
@@ -107,12 +109,20 @@ struct RatingGroup {
     return training.GetRatings(user).size() + added.GetRatings(user).size();
   }
 
+  // Calls `should_remove` once for each pair, in order.
   void RemoveTrainingPairsIf(uint32_t user, const auto& should_remove) {
-    const std::span<const ItemValue> pairs = training.GetRatings(user);
+    const std::span<ItemValue> pairs = training.GetRatings(user);
     UserTraits& own = traits[user];
-    own.recent_count -= std::ranges::count_if(pairs.first(own.recent_count), should_remove);
-    own.latest_count -= std::ranges::count_if(pairs.first(own.latest_count), should_remove);
-    training.RemoveRatingsIf(user, should_remove);
+    size_t kept_count = 0;
+    for (const ItemValue pair : pairs) {
+      if (should_remove(pair)) [[unlikely]] {
+        own.recent_count -= kept_count < own.recent_count ? 1 : 0;
+        own.latest_count -= kept_count < own.latest_count ? 1 : 0;
+      } else {
+        pairs[kept_count++] = pair;
+      }
+    }
+    training.RemoveLastRatings(user, pairs.size() - kept_count);
   }
 };
 

@@ -9,6 +9,25 @@ namespace dsgd::shuffle {
 
 using proto::ingest::RefitStatistics;
 
+namespace {
+
+struct ValueSums {
+  double magnitude_sum = 0;
+  double square_sum = 0;
+};
+
+// Flattening keeps the sums in registers.
+[[gnu::flatten]] ValueSums AddBlockValues(ValueSums sums, std::span<const BlockEntry> block,
+                                          bool has_dislikes) {
+  VisitRatings(block, [&](uint32_t, uint32_t, double value) {
+    sums.magnitude_sum += has_dislikes ? std::abs(value) : value;
+    sums.square_sum += value * value;
+  });
+  return sums;
+}
+
+}  // namespace
+
 RefitStatistics MeasureRefitPairs(const StripeData& stripe, uint32_t grid_size, bool has_dislikes) {
   RefitStatistics result;
   result.set_new_user_count(std::ranges::count(stripe.user_rating_counts.AsSpan<uint64_t>(), 0U));
@@ -16,23 +35,16 @@ RefitStatistics MeasureRefitPairs(const StripeData& stripe, uint32_t grid_size, 
   const auto user_counts = stripe.refit_user_rating_counts.AsSpan<uint64_t>();
   result.set_training_count(std::reduce(user_counts.begin(), user_counts.end()));
   SumCountPowers(stripe.refit_user_rating_counts, stripe.refit_item_rating_counts, result);
-  double magnitude_sum = 0;
-  double square_sum = 0;
+  ValueSums sums;
   for (uint32_t column = 0; column < grid_size; ++column) {
     result.set_changed_pair_count(result.changed_pair_count() +
                                   stripe.refit.GetRatingCount(column));
-    const auto add_value = [&](uint32_t, uint32_t, double value) {
-      magnitude_sum += has_dislikes ? std::abs(value) : value;
-      square_sum += value * value;
-    };
-    if (stripe.refit.GetRatingCount(column) > 0) {
-      VisitRatings(MergeRefitBlock(stripe, column), add_value);
-    } else {
-      VisitRatings(stripe.training.DecodeBlock(column), add_value);
-    }
+    sums = stripe.refit.GetRatingCount(column) > 0
+               ? AddBlockValues(sums, MergeRefitBlock(stripe, column), has_dislikes)
+               : AddBlockValues(sums, stripe.training.DecodeBlock(column), has_dislikes);
   }
-  result.set_magnitude_sum(magnitude_sum);
-  result.set_squared_value_sum(square_sum);
+  result.set_magnitude_sum(sums.magnitude_sum);
+  result.set_squared_value_sum(sums.square_sum);
   return result;
 }
 

@@ -17,6 +17,7 @@
 #include "ingest/shuffle/item_id_exchange.h"
 #include "ingest/shuffle/item_routes.h"
 #include "ingest/shuffle/partitioner.h"
+#include "ingest/shuffle/rated_items.h"
 #include "ingest/shuffle/rating_receiver.h"
 #include "ingest/shuffle/round_context.h"
 #include "ingest/shuffle/stripe_builder.h"
@@ -51,8 +52,8 @@ struct ItemExchange {
 struct GroupedRatings {
   InputFacts facts;
   std::unique_ptr<SharedIdTable> item_table;
-  std::vector<RatingGroup> groups;    // By stripe of hashes in group_layout.
-  std::optional<SegmentItems> items;  // Of `groups`, while a round needs them.
+  std::vector<RatingGroup> groups;  // By stripe of hashes in group_layout.
+  std::optional<RatedItems> items;  // For the filter rounds. exchange.order has them.
   ItemExchange exchange;
   Layout group_layout;  // That of `groups`. A later round may change facts.layout.
 };
@@ -138,10 +139,6 @@ struct RoutedItems {
   std::optional<SegmentItems> items;
   std::optional<Partition> item_partition;
 };
-
-// Sends the list of each bucket to its worker.
-void SendItemLists(const SegmentItems& items, const ItemExchange& exchange, const Layout& layout,
-                   RoundContext& context, const Outbox& outbox);
 
 ListedItems ListItems(PlacedUsers previous, RoundContext& context, RoundInput& input,
                       const Outbox& outbox);

@@ -115,13 +115,7 @@ double SharedIdTable::ComputeMeanTextBytes() const {
 IdColumn SharedIdTable::CopyIds(std::span<const uint32_t> indices) const {
   IdColumn ids;
   ids.reserve(indices.size());
-  for (size_t position = 0; position < indices.size(); ++position) {
-    if (position + 2 * kPrefetchDistance < indices.size()) {
-      PrefetchEntry(indices[position + 2 * kPrefetchDistance]);
-      PrefetchText(indices[position + kPrefetchDistance]);
-    }
-    ids.Append(GetId(indices[position]));
-  }
+  VisitIds(indices, [&](size_t /*position*/, const IdView& id) { ids.Append(id); });
   return ids;
 }
 

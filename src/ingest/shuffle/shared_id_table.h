@@ -120,6 +120,19 @@ class SharedIdTable {
   }
   Label GetLabel(uint32_t index) const { return {GetEntry(index).number, GetEntry(index).group}; }
   double ComputeMeanTextBytes() const;
+  // Calls visit(position, id) for the index that `get_index` gives for each of `elements`, in
+  // order.
+  template <typename Elements, typename GetIndex = std::identity>
+  void VisitIds(const Elements& elements, const auto& visit, GetIndex get_index = {}) const {
+    const size_t count = elements.size();
+    for (size_t end = 0; end < count + 2 * kPrefetchDistance; ++end) {
+      if (end < count) PrefetchEntry(std::invoke(get_index, elements[end]));
+      if (const size_t position = end - kPrefetchDistance; position < count)
+        PrefetchText(std::invoke(get_index, elements[position]));
+      if (const size_t position = end - 2 * kPrefetchDistance; position < count)
+        visit(position, GetId(std::invoke(get_index, elements[position])));
+    }
+  }
   IdColumn CopyIds(std::span<const uint32_t> indices) const;
   const SortedIdTable& GetBase() const { return base_; }
   // Discards all ids. No earlier Inserter may be used afterwards.

@@ -53,7 +53,11 @@ class SortedIdTable {
   void PrefetchEntry(uint32_t index) const {
     __builtin_prefetch(static_cast<const void*>(&records_[index]));
   }
-  void PrefetchRecord(uint32_t index) const { __builtin_prefetch(records_[index]); }
+  void PrefetchRecord(uint32_t index) const {
+    __builtin_prefetch(records_[index]);
+    __builtin_prefetch(
+        std::bit_cast<const char*>(std::bit_cast<uintptr_t>(records_[index]) + kPaddingBytes));
+  }
 
   // Loads what Find reads for these hashes, one step at a time for all of them.
   void PrefetchIds(std::span<const uint64_t> hashes) const;

@@ -47,8 +47,10 @@ Buffer EncodeTrainedPairs(const StripeGroups& groups, const SharedIdTable& items
   for (const User& user : users) {
     item_ids.clear();
     for (const UserRatings* pairs : {&user.group->training, &user.group->added}) {
-      for (const ItemValue pair : pairs->GetRatings(user.index))
-        item_ids.emplace_back(items.GetId(pair.item), false);
+      items.VisitIds(
+          pairs->GetRatings(user.index),
+          [&](size_t /*index*/, const IdView& id) { item_ids.emplace_back(id, false); },
+          &ItemValue::item);
     }
     std::ranges::sort(item_ids);
     for (const ItemValue pair : user.group->compared.GetRatings(user.index))

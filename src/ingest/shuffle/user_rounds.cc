@@ -21,6 +21,8 @@ namespace {
 void WriteUser(const RatingGroup& group, uint32_t user, uint32_t stripe,
                const SharedIdTable& item_table, RecordWriter& writer) {
   const auto append_pairs = [&](ValueKind value_kind, std::span<const ItemValue> pairs) {
+    for (const ItemValue pair : pairs) item_table.PrefetchEntry(pair.item);
+    for (const ItemValue pair : pairs) item_table.PrefetchText(pair.item);
     writer.AppendUser(stripe, group.users[user], value_kind, pairs,
                       [&](uint32_t item) { return item_table.GetId(item); });
   };

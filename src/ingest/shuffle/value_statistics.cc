@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "ingest/job_size.h"
@@ -69,6 +70,62 @@ struct Bin {
   Uint128 squared_sum = 0;
   uint32_t min_bits = UINT32_MAX;
   uint32_t max_bits = 0;
+};
+
+// Sums values in bins whose fields are too narrow for a Bin, and moves those before they overflow.
+class ValueCounter {
+ public:
+  static constexpr size_t kChunkSize = 1024;
+
+  // `values` are at most kChunkSize.
+  void AddValues(std::span<const float> values) {
+    if (pending_count_ + values.size() > kMaxPendingCount) FlushPendingBins();
+    pending_count_ += values.size();
+    PendingBin* const bins = pending_bins_.data();
+    for (size_t index = 0; index < values.size(); ++index) {
+      const auto bits = std::bit_cast<uint32_t>(values[index]);
+      const uint64_t mantissa = bits & kMantissaMask;
+      PendingBin& bin = bins[(bits >> kMantissaBits) * kCopyCount + index % kCopyCount];
+      bin.count_and_sum += mantissa | uint64_t{1} << kSumBits;
+      bin.squared_sum += mantissa * mantissa;
+      if (bits < bin.min_bits) [[unlikely]]
+        bin.min_bits = bits;
+      if (bits > bin.max_bits) [[unlikely]]
+        bin.max_bits = bits;
+    }
+  }
+
+  std::span<const Bin> GetBins() {
+    FlushPendingBins();
+    return bins_;
+  }
+
+ private:
+  static constexpr int kSumBits = 41;
+  static constexpr size_t kMaxPendingCount = size_t{1} << (kSumBits - kMantissaBits);
+  // Consecutive values mostly share their bin, and would wait for each other's stores.
+  static constexpr size_t kCopyCount = 4;
+
+  struct alignas(32) PendingBin {
+    uint64_t count_and_sum = 0;
+    uint64_t squared_sum = 0;
+    uint32_t min_bits = UINT32_MAX;
+    uint32_t max_bits = 0;
+  };
+
+  void FlushPendingBins() {
+    for (size_t index = 0; PendingBin& bin : pending_bins_) {
+      const uint64_t count_and_sum = std::exchange(bin.count_and_sum, 0);
+      bins_[index++ / kCopyCount].Add(
+          {count_and_sum >> kSumBits, count_and_sum % (uint64_t{1} << kSumBits),
+           std::exchange(bin.squared_sum, 0), bin.min_bits, bin.max_bits});
+    }
+    pending_count_ = 0;
+  }
+
+  std::vector<Bin> bins_{kBinCount};
+  std::vector<PendingBin> pending_bins_{kBinCount * kCopyCount};
+  size_t pending_count_ = 0;
 };
 
 void AddBins(const ValueBins& messages, std::span<Bin> bins) {
@@ -184,30 +241,33 @@ std::vector<Bin> DecodeBins(const ValueBins& messages) {
 proto::ingest::Totals CountValues(Objective objective, bool has_rating_weights,
                                   const RatingGroup& group) {
   const uint32_t value_mask = has_rating_weights ? ~kWeightCodeMask : UINT32_MAX;
-  std::vector<Bin> bins(kBinCount);
+  ValueCounter counter;
   uint64_t small_value_count = 0;
-  std::array<float, 1024> chunk;
+  std::array<float, ValueCounter::kChunkSize> chunk;
   size_t size = 0;
   const auto count_chunk = [&] {
     const std::span values(chunk.data(), std::exchange(size, 0));
-    if (!has_rating_weights) small_value_count += std::ranges::count_if(values, IsSmallValue);
+    if (!has_rating_weights)
+      small_value_count +=
+          std::ranges::count_if(values, [](float value) { return IsSmallValue(value); });
     GetDefinition(objective).ToStoredValues(values);
-    for (const float value : values) {
-      const auto bits = std::bit_cast<uint32_t>(value);
-      const uint64_t mantissa = bits & kMantissaMask;
-      bins[bits >> kMantissaBits].Add({1, mantissa, Uint128{mantissa} * mantissa, bits, bits});
-    }
+    counter.AddValues(values);
   };
   for (const uint32_t user : group.active_users) {
-    for (const ItemValue& rating : group.training.GetRatings(user)) {
-      chunk[size++] = std::bit_cast<float>(std::bit_cast<uint32_t>(rating.value) & value_mask);
+    for (std::span ratings = group.training.GetRatings(user); !ratings.empty();) {
+      const size_t count = std::min(ratings.size(), chunk.size() - size);
+      std::ranges::transform(ratings.first(count), &chunk[size], [=](ItemValue rating) {
+        return std::bit_cast<float>(std::bit_cast<uint32_t>(rating.value) & value_mask);
+      });
+      ratings = ratings.subspan(count);
+      size += count;
       if (size == chunk.size()) count_chunk();
     }
   }
   count_chunk();
   proto::ingest::Totals totals;
   totals.set_small_value_count(small_value_count);
-  *totals.mutable_value_bins() = EncodeBins(bins);
+  *totals.mutable_value_bins() = EncodeBins(counter.GetBins());
   return totals;
 }
 
