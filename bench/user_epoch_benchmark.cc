@@ -13,7 +13,10 @@
 #include "base/thread_pool.h"
 #include "model/blocks/block_packer.h"
 #include "model/epochs/user_epoch.h"
+#include "model/epochs/users/item_sketch.h"
 #include "model/kernel/random_block.h"
+#include "model/rows/initial_rows.h"
+#include "model/rows/row_math.h"
 #include "model/rows/solver_rows.h"
 
 namespace dsgd {
@@ -31,17 +34,21 @@ constexpr uint32_t kStripeCount = 3;
 constexpr double kZipfOffset = 50;
 constexpr double kRankRatio = kGridSize * kColumnItemCount / kZipfOffset;
 
-SolverParameters CreateParameters() {
-  return {.rank = kLayout.rank,
-          .penalties = std::vector<float>(kLayout.padded_rank, 0.01F),
-          .regularization = 1,
-          .prior = std::vector<float>(kLayout.padded_rank, 0.01F),
-          .item_width_unit = 11};
+// How the epoch reads the items.
+enum class ItemForm : uint8_t { kAllRows, kSampledRows, kSketches };
+
+SolverParameters CreateParameters(ItemForm form = ItemForm::kSampledRows) {
+  SolverParameters parameters{.rank = kLayout.rank,
+                              .penalties = std::vector<float>(kLayout.padded_rank, 0.01F),
+                              .regularization = 1,
+                              .prior = std::vector<float>(kLayout.padded_rank, 0.01F),
+                              .item_width_unit = 11};
+  if (form == ItemForm::kSampledRows) parameters.min_item_norm_ratio = 1;
+  if (form == ItemForm::kSketches) parameters.sketch_norm = 1;
+  return parameters;
 }
 
-uint32_t GetItemIndex(uint32_t column, uint64_t rank) {
-  return HashCounter(MixBits(column), rank / kGridSize) % kColumnItemCount;
-}
+uint32_t GetItemIndex(uint64_t rank) { return HashCounter(1, rank / kGridSize) % kColumnItemCount; }
 
 // Returns a function that draws from the distribution with `get_quantile`, by a lookup.
 auto CreateSampler(std::mt19937_64& generator, size_t size, const auto& get_quantile) {
@@ -75,7 +82,7 @@ StripeData CreateStripe(uint32_t seed) {
     for (uint64_t& key : keys) {
       const float jitter = 1 + static_cast<float>(generator() % 1024) * 0x1p-22F;
       const auto rank = static_cast<uint64_t>(draw_rank() * jitter);
-      key = uint64_t{GetItemIndex(column, rank)} << 32 | users[generator() % users.size()];
+      key = uint64_t{GetItemIndex(rank)} << 32 | users[generator() % users.size()];
     }
     std::ranges::sort(keys);
     keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
@@ -92,14 +99,25 @@ StripeData CreateStripe(uint32_t seed) {
   return stripe;
 }
 
-Buffer CreateColumn() {
+// An item's norm grows with its plays, and is that of the prior at 3,000.
+Buffer CreateColumn(const SolverParameters& parameters = CreateParameters()) {
   Buffer rows = CreateRandomRows(kLayout, kColumnItemCount, Side::kItems);
-  for (size_t item = 0; item < kColumnItemCount; ++item) {
-    const double rank = (static_cast<double>(MixBits(item) % kColumnItemCount) + 0.5) * kGridSize;
-    const double count = 25e9 / std::log(kRankRatio) / (rank + kZipfOffset);
-    kLayout.GetState(rows.mutable_data() + item * kLayout.row_bytes)
-        .SetInverseSqrtCount(static_cast<float>(1 / std::sqrt(count)));
+  std::vector<double> counts(kColumnItemCount, 10);
+  for (uint64_t rank = kGridSize / 2; rank < uint64_t{kGridSize} * kColumnItemCount;
+       rank += kGridSize) {
+    counts[GetItemIndex(rank)] +=
+        25e9 / std::log(kRankRatio) / (static_cast<double>(rank) + kZipfOffset);
   }
+  std::vector<float> factors(kLayout.padded_rank);
+  for (size_t item = 0; item < kColumnItemCount; ++item) {
+    std::byte* const row = rows.mutable_data() + item * kLayout.row_bytes;
+    const double norm = 0.113 * std::min(counts[item] / 3000, 10.0);
+    DrawFactors(MixBits(item), kLayout.rank, static_cast<float>(norm), factors.data());
+    PackFactors(kLayout, Side::kItems, factors.data(), 1, row);
+    kLayout.GetState(row).SetInverseSqrtCount(static_cast<float>(1 / std::sqrt(counts[item])));
+  }
+  if (HasSketchedItems(parameters))
+    ReplaceItemsBySketches(parameters, rows.AsMutableSpan<std::byte>());
   return rows;
 }
 
@@ -116,17 +134,18 @@ void MeasureUserWaves(benchmark::State& state) {
     for (uint32_t seed = 0; seed < kStripeCount; ++seed) result.push_back(CreateStripe(seed));
     return result;
   }();
-  const UserEpoch epoch(CreateParameters(), kGridSize, /*is_refit=*/false);
+  const SolverParameters parameters = CreateParameters(static_cast<ItemForm>(state.range(1)));
+  const UserEpoch epoch(parameters, kGridSize, /*is_refit=*/false);
   const auto wave_size = static_cast<uint32_t>(kGridSize / state.range(0));
-  const size_t column_bytes = kColumnItemCount * epoch.GetTableRowBytes();
-  const Buffer packed = epoch.PackColumn(CreateColumn());
-  Buffer table = Buffer::Allocate(wave_size * column_bytes);
-  for (size_t offset = 0; offset < table.size(); offset += column_bytes) {
-    epoch.UnpackRows(packed, kColumnItemCount, table.mutable_data() + offset);
-  }
-  std::vector<uint32_t> row_indices(size_t{wave_size} * kColumnItemCount);
-  for (size_t index = 0; index < row_indices.size(); ++index) {
-    row_indices[index] = index % kColumnItemCount;
+  const Buffer packed = epoch.PackColumn(CreateColumn(parameters));
+  ItemTable table(size_t{wave_size} * kColumnItemCount * epoch.GetTableRowBytes());
+  Buffer references = Buffer::Allocate(size_t{wave_size} * kColumnItemCount * sizeof(uint32_t));
+  const auto get_references = [&](size_t index) {
+    return references.AsMutableSpan<uint32_t>().subspan(index * kColumnItemCount, kColumnItemCount);
+  };
+  for (size_t index = 0; index < wave_size; ++index) {
+    std::ranges::copy(epoch.UnpackRows(packed, kColumnItemCount, table),
+                      get_references(index).begin());
   }
   std::vector<StripeRows> rows(kStripeCount);
   for (StripeRows& stripe : rows) stripe.users = CreateRandomRows(kLayout, kStripeUserCount);
@@ -134,39 +153,35 @@ void MeasureUserWaves(benchmark::State& state) {
   ThreadPool executor(1);
   uint64_t rating_count = 0;
   for ([[maybe_unused]] auto iteration : state) {
-    for (StripeRows& stripe : rows) PrepareSolverRows(CreateParameters(), rotation, stripe);
+    for (StripeRows& stripe : rows) PrepareSolverRows(parameters, rotation, stripe);
     for (uint32_t first = 0; first < kGridSize; first += wave_size) {
       std::vector<WaveColumn> columns;
       columns.reserve(wave_size);
       for (size_t index = 0; index < wave_size; ++index) {
-        columns.push_back(
-            {static_cast<uint32_t>((kGridSize - first - index) % kGridSize),
-             table.data() + index * column_bytes,
-             std::span(row_indices)
-                 .subspan(index * kColumnItemCount, state.range(1) * kColumnItemCount)});
+        columns.push_back({static_cast<uint32_t>((kGridSize - first - index) % kGridSize),
+                           get_references(index)});
       }
       for (uint32_t stripe = 0; stripe < kStripeCount; ++stripe) {
         std::string statistics;
-        rating_count += epoch.RunWave(stripes[stripe], columns, rows[stripe].users.mutable_data(),
-                                      statistics, executor);
+        rating_count += epoch.RunWave(stripes[stripe], columns, table.GetBytes(),
+                                      rows[stripe].users.mutable_data(), statistics, executor);
       }
     }
   }
   ReportTime(state, "per_pair", rating_count);
+  state.counters["row_bytes"] = static_cast<double>(packed.size()) / kColumnItemCount;
 }
 BENCHMARK(MeasureUserWaves)
-    ->ArgNames({"waves", "row_indices"})
-    ->ArgsProduct({{1, 4, 8, 16}, {0, 1}})
+    ->ArgNames({"waves", "item_form"})
+    ->ArgsProduct({{1, 4, 8, 16}, {0, 1, 2}})
     ->Iterations(3)
     ->Unit(benchmark::kMillisecond);
 
 void MeasurePackColumn(benchmark::State& state) {
   const UserEpoch epoch(CreateParameters(), kGridSize, /*is_refit=*/false);
   const Buffer rows = CreateColumn();
-  size_t size = 0;
-  for ([[maybe_unused]] auto iteration : state) size = epoch.PackColumn(rows).size();
+  for ([[maybe_unused]] auto iteration : state) benchmark::DoNotOptimize(epoch.PackColumn(rows));
   ReportTime(state, "per_row", state.iterations() * kColumnItemCount);
-  state.counters["row_bytes"] = static_cast<double>(size) / kColumnItemCount;
 }
 BENCHMARK(MeasurePackColumn);
 
@@ -185,15 +200,12 @@ void MeasureSelectRows(benchmark::State& state) {
 BENCHMARK(MeasureSelectRows);
 
 void MeasureUnpackRows(benchmark::State& state) {
-  constexpr size_t kColumnCount = 128;
   const UserEpoch epoch(CreateParameters(), kGridSize, /*is_refit=*/false);
   const Buffer packed = epoch.PackColumn(CreateColumn());
-  const size_t column_bytes = kColumnItemCount * epoch.GetTableRowBytes();
-  Buffer table = Buffer::Allocate(kColumnCount * column_bytes);
-  std::memset(table.mutable_data(), 0, table.size());
-  for (size_t column = 0; [[maybe_unused]] auto iteration : state) {
-    epoch.UnpackRows(packed, kColumnItemCount,
-                     table.mutable_data() + column++ % kColumnCount * column_bytes);
+  const Buffer storage = ItemTable(kColumnItemCount * epoch.GetTableRowBytes()).GetStorage();
+  for ([[maybe_unused]] auto iteration : state) {
+    ItemTable table(storage, ItemTable::kReservedBytes);
+    benchmark::DoNotOptimize(epoch.UnpackRows(packed, kColumnItemCount, table));
   }
   ReportTime(state, "per_row", state.iterations() * kColumnItemCount);
 }

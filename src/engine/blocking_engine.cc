@@ -53,9 +53,9 @@ std::vector<uint32_t> BlockingEngine::StartWave(WavePlanner& planner, Buffer& st
     storage = Buffer::Allocate(plan->byte_count);
   }
   const auto& [lent, end_sub_epochs] = plan->participants.front();
+  ItemTable table(storage, plan->rows_offset);
   RunParallelFor(parent_executor_, plan->columns.size(), [&](size_t index) {
-    plan->FillColumn(index, lent->stripes[plan->columns[index].column].packed_column,
-                     storage.mutable_data());
+    plan->FillColumn(index, lent->stripes[plan->columns[index].column].packed_column, table);
   });
   engine_.AddWave(plan->CreateWave(0, storage));
   return end_sub_epochs;

@@ -33,7 +33,7 @@ WaveLimits GetWaveLimits(const DatasetSummary& summary, uint64_t epoch_bytes,
                          uint64_t memory_bytes) {
   // Each wave reads and writes the user rows. But the transfer of the first wave and the solution
   // of the last one overlap with nothing.
-  constexpr uint64_t kPlaysPerUserAndWave = 8;
+  constexpr uint64_t kPlaysPerUserAndWave = 16;
   constexpr uint64_t kMaxPreferredWaveCount = 8;
   constexpr uint64_t kMaxConcurrentWaveCount = 3;
   const uint64_t preferred_count =

@@ -57,7 +57,7 @@ struct Wave {
   std::vector<WaveColumn> columns;
   // For each stripe of the segment, its finished sub-epochs after this wave.
   std::vector<uint32_t> end_sub_epochs;
-  Buffer storage;  // Has the tables and row indices of `columns`.
+  Buffer storage;  // The table, which includes the item references of `columns`.
 };
 
 }  // namespace dsgd

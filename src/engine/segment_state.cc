@@ -99,9 +99,9 @@ uint64_t SegmentState::RunWave(uint32_t index, const Wave& wave, uint32_t sub_ep
   DSGD_CHECK(offset + count <= wave.columns.size(), "the wave lacks column {}", next_column);
   const auto columns = std::span(wave.columns).subspan(offset, count);
   stripe.rows.users.MakeUnique();
-  const uint64_t rating_count = pass_->GetUserEpoch()->RunWave(data_->stripes[index], columns,
-                                                               stripe.rows.users.mutable_data(),
-                                                               stripe.statistics, executor_);
+  const uint64_t rating_count = pass_->GetUserEpoch()->RunWave(
+      data_->stripes[index], columns, wave.storage.data(), stripe.rows.users.mutable_data(),
+      stripe.statistics, executor_);
   stripe.summary.rating_count += rating_count;
   for (const WaveColumn& column : columns) RecordBlock(index, column.column);
   return rating_count;

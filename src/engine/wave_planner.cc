@@ -4,6 +4,7 @@
 #include <bit>
 #include <numeric>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "base/validation.h"
@@ -50,7 +51,7 @@ std::vector<int> CountReadingStripes(const WavePlan::Participant& segment, uint3
   return counts;
 }
 
-// Chooses the rows of `column` for its readers, and appends its storage at plan.byte_count.
+// Chooses the rows of `column` for its readers, and adds its storage to `plan`.
 void LayOutColumn(WavePlan::Column& column, WavePlan& plan) {
   const LentSegment& first = *plan.participants.front().lent;
   const auto get_data = [&](const WavePlan::Reader& reader) -> const SegmentData& {
@@ -70,26 +71,32 @@ void LayOutColumn(WavePlan::Column& column, WavePlan& plan) {
       column.bitmap = std::move(bitmap);
     }
   }
-  column.table_offset = plan.byte_count;
-  plan.byte_count = AlignOffset(plan.byte_count + column.row_count * GetTableRowBytes(first));
+  plan.byte_count += column.row_count * GetTableRowBytes(first);
   for (WavePlan::Reader& reader : column.readers) {
-    const uint64_t row_count = CountSegmentRows(get_data(reader), column.column);
-    reader.indices_offset.reset();
-    if (row_count == column.row_count || row_count == 0) continue;
-    reader.indices_offset = plan.byte_count;
-    // WriteRowIndices writes one more.
-    plan.byte_count = AlignOffset(plan.byte_count + (row_count + 1) * sizeof(uint32_t));
+    // SelectReferences writes one more.
+    const size_t byte_count =
+        AlignOffset((CountSegmentRows(get_data(reader), column.column) + 1) * sizeof(uint32_t));
+    reader.references_offset = plan.rows_offset;
+    plan.rows_offset += byte_count;
+    plan.byte_count += byte_count;
   }
 }
 
-// Writes the position of each of `items` among `table_items`, which include them.
-void WriteRowIndices(ItemBitmap items, ItemBitmap table_items, uint32_t* indices) {
-  uint32_t row = 0;
+// Copies the references of `items` from those of `table_items`, which include them or are empty if
+// the table has the whole column.
+void SelectReferences(ItemBitmap items, ItemBitmap table_items, const uint32_t* references,
+                      uint32_t* output) {
   for (size_t index = 0; index < items.size(); ++index) {
     const uint64_t item_word = items[index];
+    if (table_items.empty()) {
+      for (uint64_t word = item_word; word != 0; word &= word - 1) {
+        *output++ = references[index * 64 + std::countr_zero(word)];
+      }
+      continue;
+    }
     for (uint64_t word = table_items[index]; word != 0; word &= word - 1) {
-      *indices = row++;
-      indices += item_word >> std::countr_zero(word) & 1;
+      *output = *references++;
+      output += item_word >> std::countr_zero(word) & 1;
     }
   }
 }
@@ -100,24 +107,23 @@ Buffer SelectPackedRows(const UserEpoch& epoch, const Buffer& packed, ItemBitmap
   return bitmap.empty() ? packed : epoch.SelectRows(packed, ListBitmapItems(bitmap));
 }
 
-void WavePlan::FillColumn(size_t index, const Buffer& packed, std::byte* storage) const {
+void WavePlan::FillColumn(size_t index, const Buffer& packed, ItemTable& table) const {
   const Column& column = columns[index];
-  participants.front().lent->pass->GetUserEpoch()->UnpackRows(packed, column.row_count,
-                                                              storage + column.table_offset);
+  const std::vector<uint32_t> references =
+      participants.front().lent->pass->GetUserEpoch()->UnpackRows(packed, column.row_count, table);
   for (const Reader& reader : column.readers) {
-    if (!reader.indices_offset) continue;
     const SegmentData& data = *participants[reader.participant].lent->data;
-    auto* indices = reinterpret_cast<uint32_t*>(storage + *reader.indices_offset);
-    if (column.bitmap.empty()) {
-      std::ranges::copy(
-          data.FindBlockItems(column.column, {0, data.GetColumnSize(column.column)}).offsets,
-          indices);
+    auto* const output = reinterpret_cast<uint32_t*>(table.GetBytes() + reader.references_offset);
+    const uint64_t row_count = CountSegmentRows(data, column.column);
+    if (row_count == column.row_count) {
+      std::ranges::copy(references, output);
       continue;
     }
     const ItemBitmap items = data.column_items.GetBitmap(column.column);
-    RequireValid(CountBitmapItems(items) == data.routes.GetRowCount(column.column), "segment data",
-                 "item bitmap");
-    WriteRowIndices(items, column.bitmap, indices);
+    RequireValid(CountBitmapItems(items) == row_count &&
+                     CountBitmapItems(items, data.GetColumnSize(column.column)) == row_count,
+                 "segment data", "item bitmap");
+    SelectReferences(items, column.bitmap, references.data(), output);
   }
 }
 
@@ -125,12 +131,11 @@ std::shared_ptr<const Wave> WavePlan::CreateWave(uint32_t index, const Buffer& s
   Wave wave{.end_sub_epochs = participants[index].end_sub_epochs, .storage = storage};
   for (uint32_t position = 0; position < length; ++position) {
     const Column& column = columns[position % columns.size()];
-    WaveColumn& entry =
-        wave.columns.emplace_back(column.column, storage.data() + column.table_offset);
+    WaveColumn& entry = wave.columns.emplace_back(column.column);
     const auto reader = std::ranges::find(column.readers, index, &Reader::participant);
-    if (reader == column.readers.end() || !reader->indices_offset) continue;
-    entry.row_indices = {
-        reinterpret_cast<const uint32_t*>(storage.data() + *reader->indices_offset),
+    if (reader == column.readers.end()) continue;
+    entry.item_references = {
+        reinterpret_cast<const uint32_t*>(storage.data() + reader->references_offset),
         CountSegmentRows(*participants[index].lent->data, column.column)};
   }
   return std::make_shared<Wave>(std::move(wave));
@@ -155,7 +160,7 @@ bool WavePlanner::SetSegments(const std::vector<std::shared_ptr<const LentSegmen
 uint64_t WavePlanner::EstimateEpochBytes() const {
   if (segments_.empty()) return 0;
   const LentSegment& first = *segments_.begin()->second.lent;
-  uint64_t byte_count = 0;
+  uint64_t byte_count = ItemTable::kReservedBytes;
   for (uint32_t column = 0; column < first.data->grid.size; ++column) {
     uint64_t row_count = 0;
     for (const auto& [index, segment] : segments_) {
@@ -217,16 +222,16 @@ std::optional<WavePlan> WavePlanner::PlanWave(uint64_t max_bytes) {
     }
     WavePlan::Column column{grid.GetColumn(*first_column, plan.length)};
     add_readers(column);
-    const size_t previous_byte_count = plan.byte_count;
+    const std::pair previous_sizes(plan.rows_offset, plan.byte_count);
     LayOutColumn(column, plan);
-    if (plan.byte_count > max_bytes && plan.length > 0) {
-      plan.byte_count = previous_byte_count;
+    if (plan.byte_count > std::min(max_bytes, kMaxItemTableBytes / 2) && plan.length > 0) {
+      std::tie(plan.rows_offset, plan.byte_count) = previous_sizes;
       break;
     }
     plan.columns.push_back(std::move(column));
   }
   if (plan.length > grid.size) {
-    plan.byte_count = 0;
+    plan.rows_offset = plan.byte_count = ItemTable::kReservedBytes;
     for (WavePlan::Column& column : plan.columns) LayOutColumn(column, plan);
   }
   for (WavePlan::Participant& segment : plan.participants) {

@@ -12,7 +12,8 @@
 
 namespace dsgd {
 
-// The layout of one wave's storage. It is immutable, and its methods are thread-safe.
+// The layout of one wave's storage: a table whose rows follow the readers' item references. It is
+// immutable, and its methods are thread-safe.
 struct WavePlan {
   struct Participant {
     std::shared_ptr<const LentSegment> lent;
@@ -20,26 +21,26 @@ struct WavePlan {
   };
   struct Reader {
     uint32_t participant = 0;
-    std::optional<size_t> indices_offset;  // Of WaveColumn::row_indices, unless those are empty.
+    size_t references_offset = 0;  // Of WaveColumn::item_references.
   };
   struct Column {
     uint32_t column = 0;
     std::vector<uint64_t> bitmap;  // The items in the table; empty if it has the whole column.
     uint64_t row_count = 0;
-    size_t table_offset = 0;
     std::vector<Reader> readers;
   };
 
-  // Writes the table and the row indices of columns[index] to `storage`, which has byte_count
-  // bytes. `packed` has the rows of its bitmap. Throws kCorruption.
-  void FillColumn(size_t index, const Buffer& packed, std::byte* storage) const;
-  // Returns the input of participants[index], which keeps `storage` alive.
+  // Writes the rows and the item references of columns[index] to `table`, which has byte_count
+  // bytes and rows_offset. `packed` has the rows of its bitmap. Throws kCorruption.
+  void FillColumn(size_t index, const Buffer& packed, ItemTable& table) const;
+  // Returns the input of participants[index], which keeps the table's `storage` alive.
   std::shared_ptr<const Wave> CreateWave(uint32_t index, const Buffer& storage) const;
 
   std::vector<Participant> participants;
   std::vector<Column> columns;  // Distinct, in descending cyclic order.
   uint32_t length = 0;          // It exceeds their number if the wave passes some columns twice.
-  size_t byte_count = 0;
+  size_t rows_offset = ItemTable::kReservedBytes;
+  size_t byte_count = rows_offset;  // Enough if no row is omitted.
 };
 
 // Returns the rows of a packed column that `bitmap` names, or all if it is empty. Throws

@@ -69,13 +69,13 @@ FinalUserEpoch::FinalUserEpoch(const SolverParameters& parameters, uint32_t grid
       copies_(SetFullLearningRate(parameters), grid_size, /*is_refit=*/false) {}
 
 uint64_t FinalUserEpoch::RunWave(const StripeData& stripe, std::span<const WaveColumn> columns,
-                                 std::byte* user_rows, std::string& statistics,
-                                 Executor& executor) const {
+                                 const std::byte* table, std::byte* user_rows,
+                                 std::string& statistics, Executor& executor) const {
   if (std::string ignored; !stripe.held_out_users.empty()) {
-    copies_.RunWave(CreateCopyStripe(stripe), columns,
+    copies_.RunWave(CreateCopyStripe(stripe), columns, table,
                     user_rows + stripe.GetUserCount() * row_bytes_, ignored, executor);
   }
-  return users_.RunWave(stripe, columns, user_rows, statistics, executor);
+  return users_.RunWave(stripe, columns, table, user_rows, statistics, executor);
 }
 
 uint64_t FinalUserEpoch::RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,

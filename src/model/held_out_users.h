@@ -33,7 +33,7 @@ class FinalUserEpoch final : public UserEpoch {
 
   // The pairs of the copies are in neither the statistics nor the result.
   uint64_t RunWave(const StripeData& stripe, std::span<const WaveColumn> columns,
-                   std::byte* user_rows, std::string& statistics,
+                   const std::byte* table, std::byte* user_rows, std::string& statistics,
                    Executor& executor) const override;
   uint64_t RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
                     std::byte* item_rows, std::string& statistics,

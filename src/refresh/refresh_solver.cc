@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <memory>
 
 #include "model/epochs/items/item_kernel.h"
 #include "model/epochs/items/user_planes.h"
@@ -77,7 +78,8 @@ class RefreshSolver {
         old_sqrt_count_(static_cast<float>(model.dataset.mean_sqrt_user_ratings / event_weight)),
         basis_(layout_, ConvertToTriangle(items.gramian)),
         user_parameters_(PlanSolver(Side::kUsers, basis_, model.fold_in.at("unobserved_weight"))),
-        tables_(events.grid.size),
+        table_(AllocateTable()),
+        item_references_(events.grid.size),
         new_items_(events.grid.size),
         new_pairs_(events.grid.size) {
     user_parameters_.prior = RotatePrior();
@@ -87,6 +89,7 @@ class RefreshSolver {
     VisitParts([&](size_t column) { PrepareColumn(column); });
     VisitParts([&](size_t stripe) { StepStripe(stripe); });
     if (std::ranges::any_of(new_items_, [](const NewItems& part) { return !part.items.empty(); })) {
+      table_ = std::make_unique<ItemTable>(table_->GetStorage(), ItemTable::kReservedBytes);
       SolveNewItems();
       user_parameters_.prior.clear();  // The first step has counted all weights.
       VisitParts([&](size_t stripe) { StepOnNewItems(stripe); });
@@ -140,10 +143,16 @@ class RefreshSolver {
     return prior;
   }
 
+  std::unique_ptr<ItemTable> AllocateTable() const {
+    size_t item_count = 0;
+    for (const TouchedPart& part : items_.columns) item_count += part.ids.size();
+    return std::make_unique<ItemTable>(item_count * GetItemTableRowBytes(user_parameters_));
+  }
+
   void PrepareColumn(size_t column) {
     TouchedPart& part = items_.columns[column];
     TransformRows(layout_, kSolverRangeSide, basis_.rotation, part.rows);
-    tables_[column] = CreateItemTable(user_parameters_, part.rows.AsSpan<std::byte>());
+    item_references_[column] = table_->AddItems(user_parameters_, part.rows);
     NewItems& new_items = new_items_[column];
     new_items.indices.resize(part.ids.size(), NewItems::kNoIndex);
     for (uint32_t item = 0; item < part.ids.size(); ++item) {
@@ -174,7 +183,7 @@ class RefreshSolver {
   void StepUsers(Buffer& rows, size_t max_pair_count, const auto& add_blocks) const {
     const std::span<std::byte> bytes = rows.AsMutableSpan<std::byte>();
     StartUserRows(user_parameters_, bytes);
-    PlayQueue queue(user_parameters_, bytes, max_pair_count, executor_);
+    PlayQueue queue(user_parameters_, table_->GetBytes(), bytes, max_pair_count, executor_);
     add_blocks(queue);
     queue.Flush();
     FinishUserRows(user_parameters_, bytes);
@@ -190,7 +199,7 @@ class RefreshSolver {
     StepUsers(part.rows, stripe.training_count, [&](PlayQueue& queue) {
       for (uint32_t column = 0; column < events_.grid.size; ++column) {
         const DecodedBlock block = stripe.training.DecodeBlock(column);
-        queue.AddBlock(block, tables_[column].data());
+        queue.AddBlock(block, item_references_[column]);
         AddNewItemBlock(index, block, new_items_[column], user_indices);
       }
     });
@@ -244,7 +253,7 @@ class RefreshSolver {
       }
       FinishItemRows(plan, rows);
       TransformRows(layout_, kSolverRangeSide, basis.inverse_rotation, rows);
-      tables_[column] = CreateItemTable(user_parameters_, rows.AsSpan<std::byte>());
+      item_references_[column] = table_->AddItems(user_parameters_, rows);
     });
   }
 
@@ -255,8 +264,8 @@ class RefreshSolver {
     for (const std::vector<BlockEntry>& block : pairs.blocks) entry_count += block.size();
     Buffer rows = SelectRows(layout_, users_.stripes[stripe].rows, pairs.users);
     StepUsers(rows, entry_count, [&](PlayQueue& queue) {
-      for (size_t column = 0; column < tables_.size(); ++column)
-        queue.AddBlock(pairs.blocks[column], tables_[column].data());
+      for (size_t column = 0; column < item_references_.size(); ++column)
+        queue.AddBlock(pairs.blocks[column], item_references_[column]);
     });
     ScatterRows(rows, pairs.users, users_.stripes[stripe].rows);
   }
@@ -270,9 +279,10 @@ class RefreshSolver {
   const float old_sqrt_count_;  // Of every user of the model, which does not store their n.
   const Eigenbasis basis_;      // Of the items. All rows have it until the end.
   SolverParameters user_parameters_;
-  std::vector<Buffer> tables_;           // By column: of all its items, and then of the new ones.
-  std::vector<NewItems> new_items_;      // By column.
-  std::vector<NewItemPairs> new_pairs_;  // By stripe.
+  std::unique_ptr<ItemTable> table_;                    // Of all items, and then of the new ones.
+  std::vector<std::vector<uint32_t>> item_references_;  // By column.
+  std::vector<NewItems> new_items_;                     // By column.
+  std::vector<NewItemPairs> new_pairs_;                 // By stripe.
 };
 
 }  // namespace

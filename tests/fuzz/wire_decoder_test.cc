@@ -118,12 +118,12 @@ TEST(WireDecoderTest, PackedItems) {
       .rank = layout.rank, .penalties = std::vector<float>(layout.rank, 1), .item_width_unit = 1};
   const Buffer valid =
       PackItems(parameters, CreateRandomRows(layout, 5, Side::kItems).AsSpan<std::byte>());
-  Buffer table = Buffer::Allocate(5 * GetItemTableRowBytes(parameters));
   RunMutations(20000, [&](Mutator& mutator) {
     const Buffer packed = mutator.Mutate(valid.AsText());
     const Buffer selected = SelectPackedItems(parameters, packed, std::array{0U, 3U, 4U});
-    UnpackItems(parameters, selected, 3, table.mutable_data());
-    UnpackItems(parameters, packed, 5, table.mutable_data());
+    ItemTable table(8 * GetItemTableRowBytes(parameters));
+    table.AddPackedItems(parameters, selected, 3);
+    table.AddPackedItems(parameters, packed, 5);
   });
 }
 

@@ -80,8 +80,15 @@ inline std::string RunPass(const TrainingOptions& options, const DatasetSummary&
       const size_t column = (stripe + size - step) % size;
       if (const auto& solver = epoch.GetPlan().solver; solver && solver->side == Side::kUsers) {
         const UserSolver user_solver(*solver);
-        user_solver.SolveBlock(stripes[stripe].training.DecodeBlock(column), rows[stripe].users,
-                               rows[column].items);
+        const DecodedBlock block = stripes[stripe].training.DecodeBlock(column);
+        if (HasSketchedItems(*solver)) {
+          training_errors[stripe] +=
+              user_solver.AddSketchBlock(block, rows[stripe].users, rows[column].items);
+          if (step + 1 == size)
+            FinishSketchedUsers(*solver, rows[stripe].users.AsMutableSpan<std::byte>());
+          continue;
+        }
+        user_solver.SolveBlock(block, rows[stripe].users, rows[column].items);
         if (step + 1 == size) training_errors[stripe] = user_solver.FinishUsers(rows[stripe].users);
         continue;
       }

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "model/epochs/users/item_sketch.h"
 #include "model/epochs/users/item_table.h"
 #include "model/epochs/users/user_rows.h"
 #include "model/epochs/users/whitening.h"
@@ -21,7 +22,8 @@ class UserSolver {
   explicit UserSolver(const SolverParameters& parameters)
       : parameters_(parameters),
         layout_(parameters.rank),
-        scales_(ComputeInverseSqrtPenalties(parameters)) {}
+        scales_(ComputeInverseSqrtPenalties(parameters)),
+        min_item_norm_(ComputeMinItemNorm(parameters)) {}
 
   void StartUsers(Buffer& users) const {
     for (uint32_t index = 0; index < users.size() / layout_.row_bytes; ++index) {
@@ -43,9 +45,28 @@ class UserSolver {
       if (index == 0 || ratings[index].item != ratings[index - 1].item) {
         item = QuantizeItem(GetRow(layout_, items.mutable_data(), ratings[index].item));
       }
-      StepUser(item, ratings[index].value,
+      StepUser(item, TruncatePlayValue(ratings[index].value),
                GetRow(layout_, users.mutable_data(), ratings[index].user));
     }
+  }
+
+  // SolveBlock for sketched items, without StartUsers. Returns the weighted squared errors.
+  double AddSketchBlock(std::span<const BlockEntry> block, Buffer& users, Buffer& items) const {
+    double squared_error = 0;
+    for (const auto [item, user, value] : ListRatings(block)) {
+      const float scaled_weight = (std::abs(TruncatePlayValue(value)) - parameters_.value_offset) *
+                                  (parameters_.value_multiplier * 32);
+      const auto weight =
+          static_cast<int>(GetPreference(value) * std::min(scaled_weight + 0.5F, 32767.0F));
+      squared_error += weight / 32.0;
+      const Row sketch = GetRow(layout_, items.mutable_data(), item);
+      const Row sums = GetRow(layout_, users.mutable_data(), user);
+      for (size_t k = 0; k < layout_.rank; ++k) {
+        if (sketch.factors[k] == 0) continue;
+        sums.factors[k] = AddFixed(sums.factors[k], sketch.factors[k] < 0 ? -weight : weight);
+      }
+    }
+    return squared_error;
   }
 
   // Returns the sum of weighted squared errors.
@@ -56,11 +77,12 @@ class UserSolver {
     for (uint32_t index = 0; index < users.size() / layout_.row_bytes; ++index) {
       const Row user = GetRow(layout_, users.mutable_data(), index);
       const auto state = std::bit_cast<SolvedUserState>(user.state);
-      squared_error += state.squared_error;
+      const float weight_sum = state.value_sum * parameters_.value_multiplier;
+      squared_error += std::max(weight_sum + state.excess_error, 0.0F);
       Vector factors = ReadFactors(user);
       MixFactors(factors, /*is_inverse=*/true);
       const float root = user.state.GetInverseSqrtCount();
-      const float weight = state.weight_sum * (parameters_.learning_rate * root) * (root * root);
+      const float weight = weight_sum * (parameters_.learning_rate * root) * (root * root);
       for (size_t k = 0; k < factors.size(); ++k) {
         factors[k] = (factors[k] + prior[k] * scales_[k] * weight) * scales_[k];
       }
@@ -116,7 +138,10 @@ class UserSolver {
     for (size_t k = 0; k < factors.size(); ++k) factors[k] *= scales_[k];
     MixFactors(factors, /*is_inverse=*/false);
     const float squared_norm = SumLaneProducts(factors, factors);
-    if (squared_norm < 0x1p-80F) return {std::vector<int>(factors.size())};
+    const float multiple = std::max(min_item_norm_ / std::sqrt(squared_norm), 1.0F);
+    if (squared_norm < 0x1p-80F || DrawItemSample(squared_norm) * multiple >= 1) {
+      return {std::vector<int>(factors.size())};
+    }
 
     const uint32_t width = GetItemWidth(parameters_, row.state);
     const auto size = static_cast<float>(factors.size());
@@ -133,7 +158,7 @@ class UserSolver {
     const float multiplier = width <= 3 ? 16 : 1;
     Item item;
     for (const float level : levels) item.levels.push_back(static_cast<int>(level * multiplier));
-    const float scale = squared_norm / (SumLaneProducts(factors, levels) * multiplier);
+    const float scale = multiple * squared_norm / (SumLaneProducts(factors, levels) * multiplier);
     item.scale = std::bit_cast<float>((std::bit_cast<uint32_t>(scale) + 0x4000) & ~0x7FFFU);
     const float square_sum = SumLaneProducts(levels, levels) * (multiplier * multiplier);
     item.squared_norm = std::ceil(square_sum / (2 * size)) * (2 * size) * (item.scale * item.scale);
@@ -155,8 +180,8 @@ class UserSolver {
     const float step = residual * (step_weight / (1 + step_weight * item.squared_norm));
 
     auto state = std::bit_cast<SolvedUserState>(user.state);
-    state.squared_error += weight * residual * residual;
-    state.weight_sum += weight;
+    state.excess_error += weight * (residual * residual - 1);
+    state.value_sum += std::abs(value) - parameters_.value_offset;
     state.squared_norm += step * (2 * score + step * item.squared_norm);
     user.state = std::bit_cast<RowState>(state);
     const float length = step * (item.scale * 128);
@@ -175,6 +200,7 @@ class UserSolver {
   const SolverParameters& parameters_;
   const RowLayout layout_;
   const Vector scales_;
+  const float min_item_norm_;
 };
 
 }  // namespace dsgd::serial

@@ -69,7 +69,9 @@ HeadFitter::HeadFitter(const TrainingOptions& options, const DatasetSummary& sum
   plan_.solver->learning_rate = 1;  // The users have no earlier solution.
   plan_.solver->regularization =
       static_cast<float>(*ResolveOptions(options, summary, 0).regularization);
-  item_table_ = CreateItemTable(*plan_.solver, item_rows_.AsSpan<std::byte>());
+  ItemTable table(summary.head_item_count * GetItemTableRowBytes(*plan_.solver));
+  item_references_ = table.AddItems(*plan_.solver, item_rows_);
+  item_table_ = table.GetStorage();
 }
 
 void HeadFitter::PrepareRows(const StripeData& stripe, StripeRows& rows) const {
@@ -94,9 +96,9 @@ void HeadFitter::FitUsers(const StripeData& stripe, StripeRows& rows) const {
     rating_count += stripe.training.GetRatingCount(column);
   }
   StartUserRows(*plan_.solver, users);
-  PlayQueue queue(*plan_.solver, users, rating_count, executor);
+  PlayQueue queue(*plan_.solver, item_table_.data(), users, rating_count, executor);
   VisitHeadBlocks(stripe, grid_size_, [&](std::span<const BlockEntry> block) {
-    queue.AddBlock(block, item_table_.data());
+    queue.AddBlock(block, item_references_);
   });
   queue.Flush();
   FinishUserRows(*plan_.solver, users);

@@ -28,6 +28,7 @@ class HeadFitter {
   const EpochParameters core_epoch_;
   EpochPlan plan_;     // Its kernel points into core_epoch_.
   Buffer item_table_;  // For plays: item_rows_ as in model/epochs/users/item_table.h.
+  std::vector<uint32_t> item_references_;
 };
 
 }  // namespace dsgd

@@ -3,7 +3,7 @@
 #include <utility>
 #include <vector>
 
-#include "model/epochs/users/item_table.h"
+#include "model/epochs/users/item_sketch.h"
 #include "model/epochs/users/play_queue.h"
 #include "model/epochs/users/user_rows.h"
 #include "model/refit.h"
@@ -26,21 +26,28 @@ UserEpoch::UserEpoch(SolverParameters parameters, uint32_t grid_size, bool is_re
       is_refit_(is_refit) {}
 
 Buffer UserEpoch::PackColumn(const Buffer& item_rows) const {
-  return PackItems(parameters_, item_rows.AsSpan<std::byte>());
+  const auto rows = item_rows.AsSpan<std::byte>();
+  return HasSketchedItems(parameters_) ? PackSketches(parameters_, rows)
+                                       : PackItems(parameters_, rows);
 }
 
 Buffer UserEpoch::SelectRows(const Buffer& packed, std::span<const uint32_t> item_indices) const {
-  return SelectPackedItems(parameters_, packed, item_indices);
+  return HasSketchedItems(parameters_) ? SelectPackedSketches(packed, item_indices)
+                                       : SelectPackedItems(parameters_, packed, item_indices);
 }
 
-size_t UserEpoch::GetTableRowBytes() const { return GetItemTableRowBytes(parameters_); }
+size_t UserEpoch::GetTableRowBytes() const {
+  return HasSketchedItems(parameters_) ? 0 : GetItemTableRowBytes(parameters_);
+}
 
-void UserEpoch::UnpackRows(const Buffer& packed, size_t row_count, std::byte* table) const {
-  UnpackItems(parameters_, packed, row_count, table);
+std::vector<uint32_t> UserEpoch::UnpackRows(const Buffer& packed, size_t row_count,
+                                            ItemTable& table) const {
+  return HasSketchedItems(parameters_) ? UnpackSketches(parameters_, packed, row_count)
+                                       : table.AddPackedItems(parameters_, packed, row_count);
 }
 
 uint64_t UserEpoch::RunWave(const StripeData& stripe, std::span<const WaveColumn> columns,
-                            std::byte* user_rows, std::string& statistics,
+                            const std::byte* table, std::byte* user_rows, std::string& statistics,
                             Executor& executor) const {
   if (columns.empty()) return 0;
   size_t max_play_count = 0;
@@ -48,14 +55,24 @@ uint64_t UserEpoch::RunWave(const StripeData& stripe, std::span<const WaveColumn
     max_play_count += stripe.training.GetRatingCount(column.column);
     if (is_refit_) max_play_count += stripe.refit.GetRatingCount(column.column);
   }
-  PlayQueue queue(parameters_, GetUserBytes(stripe, user_rows), max_play_count, executor);
+  const std::span users(user_rows, stripe.GetUserCount() * layout_.row_bytes);
+  PlayQueue queue(parameters_, table, users, max_play_count, executor);
   for (const WaveColumn& column : columns) {
     VisitBlock(stripe, column.column, is_refit_, [&](std::span<const BlockEntry> block) {
-      queue.AddBlock(block, column.table, column.row_indices);
+      queue.AddBlock(block, column.item_references);
     });
   }
   queue.Flush();
-  FinishColumn(stripe, columns.back().column, user_rows, statistics);
+  StripeErrors errors = StripeErrors::Read(statistics, 0);
+  const bool is_last = columns.back().column == (stripe.index + 1) % grid_size_;
+  if (HasSketchedItems(parameters_)) {
+    // These sums are exact, so their order does not matter.
+    errors.sums.training += static_cast<double>(queue.GetSketchError()) / kSketchWeightScale;
+    if (is_last) FinishSketchedUsers(parameters_, users);
+  } else if (is_last) {
+    errors.sums.training += FinishUserRows(parameters_, users);
+  }
+  errors.Write(statistics);
   return queue.GetSolvedCount();
 }
 
@@ -73,22 +90,13 @@ uint64_t UserEpoch::RunBlock(const StripeData& stripe, uint32_t column, std::byt
       used_rows.insert(used_rows.end(), row, row + layout_.row_bytes);
     });
   });
-  const Buffer table = CreateItemTable(parameters_, used_rows);
-  const WaveColumn wave{column, table.data(), row_indices};
-  return UserEpoch::RunWave(stripe, {&wave, 1}, user_rows, statistics, executor);
-}
-
-void UserEpoch::FinishColumn(const StripeData& stripe, uint32_t column, std::byte* user_rows,
-                             std::string& statistics) const {
-  StripeErrors errors = StripeErrors::Read(statistics, 0);
-  if (column == (stripe.index + 1) % grid_size_) {
-    errors.sums.training += FinishUserRows(parameters_, GetUserBytes(stripe, user_rows));
-  }
-  errors.Write(statistics);
-}
-
-std::span<std::byte> UserEpoch::GetUserBytes(const StripeData& stripe, std::byte* user_rows) const {
-  return {user_rows, stripe.GetUserCount() * layout_.row_bytes};
+  const size_t row_count = used_rows.size() / layout_.row_bytes;
+  ItemTable table(row_count * GetTableRowBytes());
+  const std::vector<uint32_t> references =
+      UnpackRows(PackColumn(Buffer::FromVector(std::move(used_rows))), row_count, table);
+  for (uint32_t& index : row_indices) index = references[index];
+  const WaveColumn wave{column, row_indices};
+  return UserEpoch::RunWave(stripe, {&wave, 1}, table.GetBytes(), user_rows, statistics, executor);
 }
 
 }  // namespace dsgd

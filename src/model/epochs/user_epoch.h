@@ -9,11 +9,13 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/executor.h"
 #include "base/huge_pages.h"
 #include "model/dataset.h"
+#include "model/epochs/users/item_table.h"
 #include "model/kernel/solver.h"
 
 namespace dsgd {
@@ -21,9 +23,8 @@ namespace dsgd {
 // One sub-epoch of a stripe.
 struct WaveColumn {
   uint32_t column = 0;
-  const std::byte* table = nullptr;  // From UserEpoch::UnpackRows.
-  // For each item index of the stripe's blocks, its row in `table`. Empty if the two are equal.
-  std::span<const uint32_t> row_indices;
+  // For each item index of the stripe's blocks, its result of UserEpoch::UnpackRows.
+  std::span<const uint32_t> item_references;
 };
 
 // All methods are thread-safe for distinct users.
@@ -39,15 +40,17 @@ class UserEpoch {
   // Throws kCorruption if an index is out of range.
   Buffer SelectRows(const Buffer& packed, std::span<const uint32_t> item_indices) const;
 
+  // Returns the most bytes that UnpackRows appends for one row.
   size_t GetTableRowBytes() const;
-  // Writes the rows of `packed` to `table`, which is aligned to 64 bytes, in the form that the
-  // kernel reads. Throws kCorruption unless there are exactly `row_count`.
-  void UnpackRows(const Buffer& packed, size_t row_count, std::byte* table) const;
+  // Appends the rows of `packed` to `table`, and returns how the kernel refers to each. Throws
+  // kCorruption unless there are exactly `row_count`.
+  std::vector<uint32_t> UnpackRows(const Buffer& packed, size_t row_count, ItemTable& table) const;
 
   // Runs the stripe's blocks of `columns`, which are its next sub-epochs, and adds to `statistics`
   // as Pass::RunBlock does. Returns the number of ratings that it trained.
   virtual uint64_t RunWave(const StripeData& stripe, std::span<const WaveColumn> columns,
-                           std::byte* user_rows, std::string& statistics, Executor& executor) const;
+                           const std::byte* table, std::byte* user_rows, std::string& statistics,
+                           Executor& executor) const;
 
   // As Pass::RunBlock, with the result of a wave of one column.
   virtual uint64_t RunBlock(const StripeData& stripe, uint32_t column, std::byte* user_rows,
@@ -55,11 +58,6 @@ class UserEpoch {
                             Executor& executor) const;
 
  private:
-  // Adds the errors to `statistics`, if `column` is the stripe's last one.
-  void FinishColumn(const StripeData& stripe, uint32_t column, std::byte* user_rows,
-                    std::string& statistics) const;
-  std::span<std::byte> GetUserBytes(const StripeData& stripe, std::byte* user_rows) const;
-
   const SolverParameters parameters_;
   const RowLayout layout_;
   const uint32_t grid_size_;

@@ -68,9 +68,11 @@ struct SolverParameters {
   // least min_item_width (model/epochs/users/item_table.h). The unit is 0 for full precision.
   float item_width_unit = 0;
   uint32_t min_item_width = 2;
-  // Set if the compact items are random. The epoch then replaces them by rows that 1 bit represents
-  // exactly: the users would otherwise contain rounding errors that self_weights cannot cancel.
-  bool rounds_items_to_signs = false;
+  // It reads only a sample of the items that are shorter than this multiple of the prior.
+  float min_item_norm_ratio = 0;
+  // Positive if the compact items are random. The epoch then replaces them by sketches of this norm
+  // (model/epochs/users/item_sketch.h).
+  float sketch_norm = 0;
 
   // Returns the part of the item's penalty_k that is the same for all k.
   float GetItemRegularization(const RowState& item) const {

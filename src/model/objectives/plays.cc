@@ -22,6 +22,7 @@ constexpr double kInitialPenaltyRatio = 5;
 // Each user has this many further plays of the mean item. A user who has played only rare items
 // then gets a ranking by popularity rather than by their noise.
 constexpr double kPriorPlays = 0.5;
+constexpr float kInitialNorm = 0.03F;
 
 // Returns alpha, the weight of the squared scores of all pairs. For the item of a typical play, all
 // pairs together then weigh a fixed multiple of its plays, so its scores do not saturate at 1.
@@ -251,7 +252,7 @@ DefaultOptions PlaysObjective::GetDefaultOptions(const DatasetSummary& summary) 
 // others. All norms are equal: shorter rows for rare items would leave a small market untrained.
 InitialValues PlaysObjective::GetInitialValues(const DatasetSummary& /*summary*/, Side /*side*/,
                                                float /*rating_count*/) const {
-  return {.factor_norm = 0.03F};
+  return {.factor_norm = kInitialNorm};
 }
 
 BasisRule PlaysObjective::GetBasisRule(const DatasetSummary& summary) const {
@@ -319,11 +320,14 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
     const bool is_last =
         static_cast<uint32_t>(schedule.history_size()) + 1 >= schedule.epochs_planned();
     solver.min_item_width = is_last ? 1 : 2;
-    solver.rounds_items_to_signs = is_short && epoch_count == 0;
     // The first item epoch of a short schedule only amplifies the directions of the tastes.
     solver.slices_tail_items = is_short && epoch_count == 1 && schedule.epochs_planned() >= 4 &&
                                options.early_stopping_epochs == 0;
     if (solver.slices_tail_items) solver.tail_error_share = 0.15F;
+    // Self weights cancel an item's own row, and not its sample.
+    constexpr float kMinItemNormRatio = 2;
+    if (is_last || !HasSparseUsers(summary)) solver.min_item_norm_ratio = kMinItemNormRatio;
+    if (is_short && epoch_count == 0) solver.sketch_norm = kInitialNorm * solver.fixed_scale;
   }
   return {.solver = std::move(solver)};
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "model/epochs/users/item_table.h"
+#include "model/epochs/users/item_sketch.h"
 #include "model/epochs/users/user_rows.h"
 #include "model/rows/row_transform.h"
 
@@ -35,9 +35,11 @@ void RotateAndScaleRows(const RowLayout& layout, std::span<const float> rotation
 void PrepareSolverRows(const SolverParameters& parameters, std::span<const float> rotation,
                        StripeRows& rows) {
   const RowLayout layout(parameters.rank);
-  RotateAndScaleRows(layout, rotation, parameters.fixed_scale, rows.items);
-  if (parameters.rounds_items_to_signs)
-    RoundItemsToSigns(parameters, rows.items.AsMutableSpan<std::byte>());
+  if (HasSketchedItems(parameters)) {
+    ReplaceItemsBySketches(parameters, rows.items.AsMutableSpan<std::byte>());
+  } else {
+    RotateAndScaleRows(layout, rotation, parameters.fixed_scale, rows.items);
+  }
   RotateAndScaleRows(layout, rotation, 1 - parameters.learning_rate, rows.users);
   // Rows of zeros are the same in both forms.
   if (parameters.learning_rate < 1) {

@@ -10,6 +10,12 @@
 namespace dsgd {
 namespace {
 
+// Returns what a column counts towards the limits of ColumnFetcher.
+uint64_t CountTableBytes(const WavePlan& plan, size_t index) {
+  const UserEpoch& epoch = *plan.participants.front().lent->pass->GetUserEpoch();
+  return plan.columns[index].row_count * std::max(epoch.GetTableRowBytes(), sizeof(uint32_t));
+}
+
 // Divides the columns that have rows, so that several servers and threads share them.
 std::vector<std::vector<size_t>> DivideWave(const WavePlan& plan) {
   const LentSegment& lent = *plan.participants.front().lent;
@@ -17,15 +23,14 @@ std::vector<std::vector<size_t>> DivideWave(const WavePlan& plan) {
     return lent.data->grid.GetSegment(plan.columns[index].column);
   };
   std::vector<std::vector<size_t>> parts;
+  uint64_t part_bytes = 0;
   for (size_t index = 0; index < plan.columns.size(); ++index) {
-    const WavePlan::Column& column = plan.columns[index];
-    if (column.row_count == 0) continue;
-    const size_t end_offset =
-        column.table_offset + column.row_count * lent.pass->GetUserEpoch()->GetTableRowBytes();
+    if (plan.columns[index].row_count == 0) continue;
+    part_bytes += CountTableBytes(plan, index);
     if (parts.empty() || get_home(parts.back().front()) != get_home(index) ||
-        end_offset - plan.columns[parts.back().front()].table_offset >
-            ColumnFetch::kMaxTableBytes) {
+        part_bytes > ColumnFetch::kMaxTableBytes) {
       parts.emplace_back();
+      part_bytes = CountTableBytes(plan, index);
     }
     parts.back().push_back(index);
   }
@@ -98,10 +103,12 @@ void WaveRunner::OpenWaves(const std::vector<Replica*>& replicas, const LentSegm
     if (!plan) continue;
     if (bytes.empty()) bytes = Buffer::Allocate(std::max<size_t>(byte_count, limits_.wave_bytes));
     arenas_[index]->is_in_use = true;
-    OpenWave& wave = open_waves_.emplace_back(
-        std::make_shared<WavePlan>(*std::move(plan)),
+    auto table = std::make_shared<ItemTable>(
         Buffer(MakeReleaseHandle([arena = arenas_[index]] { arena->is_in_use = false; }),
-               bytes.mutable_data(), byte_count));
+               bytes.mutable_data(), byte_count),
+        plan->rows_offset);
+    OpenWave& wave =
+        open_waves_.emplace_back(std::make_shared<WavePlan>(*std::move(plan)), std::move(table));
     for (Part& part : DivideWave(*wave.plan)) FetchPart(wave, std::move(part), segments);
   }
 }
@@ -121,7 +128,7 @@ void WaveRunner::FetchPart(OpenWave& wave, Part part, const LentSegments& segmen
   fetch.request.set_pass(lent.pass_index);
   for (const size_t index : part) {
     const WavePlan::Column& column = plan.columns[index];
-    fetch.table_bytes += column.row_count * lent.pass->GetUserEpoch()->GetTableRowBytes();
+    fetch.table_bytes += CountTableBytes(plan, index);
     fetch.request.add_columns(column.column);
     fetch.request.add_bitmaps()->assign(reinterpret_cast<const char*>(column.bitmap.data()),
                                         column.bitmap.size() * sizeof(uint64_t));
@@ -135,14 +142,14 @@ void WaveRunner::FetchPart(OpenWave& wave, Part part, const LentSegments& segmen
 void WaveRunner::FillPart(OpenWave& wave, Part part, std::vector<Buffer> columns,
                           bool selects_rows) {
   context_.RunTask(
-      [plan = wave.plan, storage = wave.storage, part = std::move(part),
-       columns = std::move(columns), selects_rows]() mutable {
+      [plan = wave.plan, table = wave.table, part = std::move(part), columns = std::move(columns),
+       selects_rows]() mutable {
         const UserEpoch& epoch = *plan->participants.front().lent->pass->GetUserEpoch();
         for (auto rows = columns.begin(); const size_t index : part) {
           if (selects_rows) *rows = SelectPackedRows(epoch, *rows, plan->columns[index].bitmap);
-          plan->FillColumn(index, *rows++, storage.mutable_data());
+          plan->FillColumn(index, *rows++, *table);
         }
-        storage = {};
+        table.reset();
       },
       scope_.Bind([this, &wave] {
         if (--wave.missing_part_count == 0) context_.request_poll();
@@ -152,11 +159,12 @@ void WaveRunner::FillPart(OpenWave& wave, Part part, std::vector<Buffer> columns
 void WaveRunner::DeliverWaves(const std::vector<Replica*>& replicas) {
   for (; !open_waves_.empty() && open_waves_.front().missing_part_count == 0;
        open_waves_.pop_front()) {
-    const auto& [plan, storage, missing_part_count] = open_waves_.front();
+    const auto& [plan, table, missing_part_count] = open_waves_.front();
     for (uint32_t index = 0; index < plan->participants.size(); ++index) {
       const auto replica =
           std::ranges::find(replicas, plan->participants[index].lent, &Replica::GetLentSegment);
-      if (replica != replicas.end()) (*replica)->AddWave(plan->CreateWave(index, storage));
+      if (replica != replicas.end())
+        (*replica)->AddWave(plan->CreateWave(index, table->GetStorage()));
     }
     context_.request_poll();  // Its arena is free if those replicas are gone.
   }

@@ -38,7 +38,7 @@ class WaveRunner {
   // A wave whose rows are arriving.
   struct OpenWave {
     std::shared_ptr<const WavePlan> plan;
-    Buffer storage;
+    std::shared_ptr<ItemTable> table;
     size_t missing_part_count = 0;
   };
   // The storage of successive waves. New pages would cost more than unpacking the rows.

@@ -35,16 +35,16 @@ class UserEpochJob {
   }
 
   void RunWave(const WavePlan& plan) {
-    Buffer storage = Buffer::Allocate(plan.byte_count);
+    ItemTable table(Buffer::Allocate(plan.byte_count), plan.rows_offset);
     for (size_t index = 0; index < plan.columns.size(); ++index) {
       const WavePlan::Column& column = plan.columns[index];
       const UserEpoch& epoch = *lent_.front()->pass->GetUserEpoch();
       plan.FillColumn(index, SelectPackedRows(epoch, columns_[column.column], column.bitmap),
-                      storage.mutable_data());
+                      table);
     }
     for (uint32_t index = 0; index < plan.participants.size(); ++index) {
       engines_[plan.participants[index].lent->data->segment]->AddWave(
-          plan.CreateWave(index, storage));
+          plan.CreateWave(index, table.GetStorage()));
     }
     executor_.RunAllTasks();
   }

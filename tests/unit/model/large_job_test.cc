@@ -92,11 +92,13 @@ std::vector<float> TrainOneRating(uint32_t index, Objective objective) {
   } else {
     SolverParameters solver{.rank = kLayout.rank, .penalties = penalties, .regularization = 1};
     const auto user = std::span(users + index * kLayout.row_bytes, kLayout.row_bytes);
-    const Buffer table =
-        CreateItemTable(solver, {items + index * kLayout.row_bytes, kLayout.row_bytes});
+    ItemTable table(GetItemTableRowBytes(solver));
+    const std::vector<uint32_t> references = table.AddItems(
+        solver, shard.items.rows.Slice(index * kLayout.row_bytes, kLayout.row_bytes));
     StartUserRows(solver, user);
-    PlayQueue queue(solver, shard.users.rows.AsMutableSpan<std::byte>(), 1, executor);
-    queue.AddBlock(std::array{BlockEntry{.user_and_delta = index, .value = 3}}, table.data());
+    PlayQueue queue(solver, table.GetBytes(), shard.users.rows.AsMutableSpan<std::byte>(), 1,
+                    executor);
+    queue.AddBlock(std::array{BlockEntry{.user_and_delta = index, .value = 3}}, references);
     queue.Flush();
     FinishUserRows(solver, user);
     solver.side = Side::kItems;

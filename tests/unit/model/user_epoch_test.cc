@@ -93,6 +93,8 @@ struct TestEpoch {
       for (uint64_t& count : item_counts) count = uint64_t{1} << random() % 16;
       columns.push_back(CreateRows(layout, item_counts, 1, random));
       std::fill_n(columns.back().mutable_data(), 2 * layout.padded_rank, std::byte{0});
+      if (HasSketchedItems(parameters))
+        ReplaceItemsBySketches(parameters, columns.back().AsMutableSpan<std::byte>());
     }
     entries.resize(offsets.back());
     stripe.index = 1;
@@ -104,6 +106,15 @@ struct TestEpoch {
   EpochResult RunOracle() {
     const serial::UserSolver solver(parameters);
     Buffer users = Buffer::CopyFrom(initial_users.AsText());
+    if (HasSketchedItems(parameters)) {
+      double squared_error = 0;
+      for (const uint32_t column : kColumnOrder) {
+        squared_error +=
+            solver.AddSketchBlock(stripe.training.DecodeBlock(column), users, columns[column]);
+      }
+      FinishSketchedUsers(parameters, users.AsMutableSpan<std::byte>());
+      return {std::string(users.AsText()), squared_error};
+    }
     solver.StartUsers(users);
     for (const uint32_t column : kColumnOrder) {
       solver.SolveBlock(stripe.training.DecodeBlock(column), users, columns[column]);
@@ -120,19 +131,19 @@ struct TestEpoch {
     StartUserRows(parameters, users.AsMutableSpan<std::byte>());
     std::string statistics;
     uint64_t play_count = 0;
-    std::vector<Buffer> tables;
+    const size_t row_count = columns[0].size() / layout.row_bytes;
+    ItemTable table(kGridSize * row_count * epoch.GetTableRowBytes());
+    std::array<std::vector<uint32_t>, kGridSize> references;
     std::vector<WaveColumn> wave;
     for (const uint32_t column : kColumnOrder) {
-      const size_t row_count = columns[column].size() / layout.row_bytes;
-      Buffer& table = tables.emplace_back(Buffer::Allocate(row_count * epoch.GetTableRowBytes()));
-      epoch.UnpackRows(epoch.PackColumn(columns[column]), row_count, table.mutable_data());
-      wave.push_back({column, table.data()});
+      references[column] = epoch.UnpackRows(epoch.PackColumn(columns[column]), row_count, table);
+      wave.push_back({column, references[column]});
       if (wave_size == 0) {
         play_count += epoch.RunBlock(stripe, column, users.mutable_data(),
                                      columns[column].mutable_data(), statistics, pool);
       } else if (wave.size() == wave_size || column == kColumnOrder.back()) {
-        play_count +=
-            epoch.RunWave(stripe, std::exchange(wave, {}), users.mutable_data(), statistics, pool);
+        play_count += epoch.RunWave(stripe, std::exchange(wave, {}), table.GetBytes(),
+                                    users.mutable_data(), statistics, pool);
       }
     }
     const auto counts = stripe.user_rating_counts.AsSpan<uint64_t>();
@@ -232,6 +243,7 @@ TEST_F(UserEpochTest, MatchesOracleAtEveryPaddedRankAndWidth) {
     parameters.learning_rate = rank % 2 == 0 ? 1 : 0.4F;
     for (const float unit : {0.0F, 5.0F}) {
       parameters.item_width_unit = unit;
+      parameters.min_item_norm_ratio = unit / 2;
       ExpectOracleBitsOnEveryTarget({parameters, CreatePlayCounts(40, 50), 20, {1, 2, -1, 0.5F}});
     }
   }
@@ -255,6 +267,7 @@ TEST_F(UserEpochTest, MatchesOracleWithAnyWavesAndThreads) {
   play_counts[1501] = 0;
   SolverParameters parameters = CreateParameters(32);
   parameters.item_width_unit = 2;
+  parameters.min_item_norm_ratio = 3;
   TestEpoch epoch(parameters, play_counts, 25'000, {1, 2, -1});
   const EpochResult expected = epoch.RunOracle();
   for (const size_t wave_size : {0, 1, 2, 4}) {
@@ -268,11 +281,11 @@ TEST_F(UserEpochTest, FullQueueFlushesItselfWithinABlock) {
   const auto rows = users.AsMutableSpan<std::byte>();
   StartUserRows(epoch.parameters, rows);
   ThreadPool pool(1);
-  PlayQueue queue(epoch.parameters, rows, /*max_play_count=*/1000, pool);
-  std::vector<Buffer> tables;
+  ItemTable table(size_t{kGridSize} * 200 * GetItemTableRowBytes(epoch.parameters));
+  PlayQueue queue(epoch.parameters, table.GetBytes(), rows, /*max_play_count=*/1000, pool);
   for (const uint32_t column : kColumnOrder) {
-    tables.push_back(CreateItemTable(epoch.parameters, epoch.columns[column].AsSpan<std::byte>()));
-    queue.AddBlock(epoch.stripe.training.DecodeBlock(column), tables.back().data());
+    queue.AddBlock(epoch.stripe.training.DecodeBlock(column),
+                   table.AddItems(epoch.parameters, epoch.columns[column]));
     EXPECT_GT(queue.GetSolvedCount(), 0);
   }
   queue.Flush();
@@ -315,10 +328,76 @@ TEST_F(UserEpochTest, CompactItemsKeepTheirScaleAndDirection) {
   }
 }
 
+TEST_F(UserEpochTest, ShortItemsAreSampledWithoutBias) {
+  const RowLayout layout(64);
+  SolverParameters parameters = CreateParameters(layout.rank);
+  parameters.item_width_unit = 1e-3F;
+  TestEpoch epoch(parameters, std::vector<uint64_t>(300, 2000), 20'000, {0.001F});
+  const auto compute_mean_factor = [&] {
+    const Buffer users = Buffer::CopyFrom(epoch.RunWaves(kGridSize, 1).users);
+    double sum = 0;
+    for (size_t user = 0; user < epoch.stripe.GetUserCount(); ++user) {
+      for (const float factor : ReadRow(layout, users, user)) sum += factor;
+    }
+    return sum;
+  };
+  const auto count_bytes = [&] {
+    return PackItems(epoch.parameters, epoch.columns[0].AsSpan<std::byte>()).size();
+  };
+  const double expected_mean = compute_mean_factor();
+  const size_t unsampled_bytes = count_bytes();
+  epoch.parameters.min_item_norm_ratio = 15;
+  EXPECT_LT(count_bytes(), unsampled_bytes / 4);
+  EXPECT_NEAR(compute_mean_factor() / expected_mean, 1, 0.05);
+}
+
+SolverParameters CreateSketchParameters(uint32_t rank) {
+  return {.rank = rank,
+          .penalties = std::vector<float>(PadToGroups(rank), 3),
+          .regularization = 1,
+          .prior = std::vector<float>(PadToGroups(rank)),
+          .item_width_unit = 1,
+          .sketch_norm = 0.01F};
+}
+
+TEST_F(UserEpochTest, SketchesMatchOracleWithAnyWavesAndThreads) {
+  for (const uint32_t rank : {1U, 13U, 128U, kMaxRank}) {
+    TestEpoch epoch(CreateSketchParameters(rank), CreatePlayCounts(1500, 300), 200,
+                    {1, 0.3F, -1, 900, 1e9F});
+    ExpectOracleBitsOnEveryTarget(epoch);
+    for (const size_t wave_size : {0, 1, 4}) {
+      EXPECT_TRUE(epoch.RunWaves(wave_size, 1 + wave_size) == epoch.RunOracle()) << wave_size;
+    }
+  }
+}
+
+TEST_F(UserEpochTest, SketchedUsersAreCloseToDoublePrecision) {
+  for (const uint32_t rank : {5, 20, 128}) {
+    TestEpoch epoch(CreateSketchParameters(rank), {10, 60, 1000, 10'000}, 25'000,
+                    {0.75F, 1, 2, -1});
+    for (const double error : epoch.MeasureErrors()) EXPECT_LT(error, 0.02) << rank;
+  }
+}
+
+TEST_F(UserEpochTest, SketchesTakeTwoBytesAndAreValidated) {
+  const TestEpoch data(CreateSketchParameters(20), {1}, 50, {1});
+  const UserEpoch epoch(data.parameters, kGridSize, /*is_refit=*/false);
+  Buffer packed = epoch.PackColumn(data.columns[0]);
+  EXPECT_EQ(packed.size(), 100);
+  ItemTable table(0);
+  const std::vector<uint32_t> codes = epoch.UnpackRows(packed, 50, table);
+  EXPECT_EQ(epoch.UnpackRows(epoch.SelectRows(packed, std::array{3U, 49U}), 2, table),
+            (std::vector{codes[3], codes[49]}));
+  ExpectError([&] { epoch.SelectRows(packed, std::array{50U}); }, ErrorCode::kCorruption);
+  ExpectError([&] { epoch.UnpackRows(packed, 49, table); }, ErrorCode::kCorruption);
+  packed.AsMutableSpan<uint16_t>()[7] = 3 << kSketchSize;
+  ExpectError([&] { epoch.UnpackRows(packed, 50, table); }, ErrorCode::kCorruption);
+}
+
 TEST_F(UserEpochTest, UserWithAStepThatIsNotFiniteHasDiverged) {
   SolverParameters parameters = CreateParameters(8);
-  parameters.value_multiplier = INFINITY;
-  TestEpoch epoch(parameters, {3, 0, 5}, 20, {1});
+  parameters.value_multiplier = 1e38F;
+  TestEpoch epoch(parameters, {3, 0, 5}, 20, {8});
   const Buffer users = Buffer::CopyFrom(epoch.RunWaves(4, 1).users);
   EXPECT_EQ(CountDivergedRows(epoch.layout, users.data(), 3), 2);
 }
@@ -331,18 +410,19 @@ TEST_F(UserEpochTest, PackedSizeFollowsTheRatingCounts) {
   std::mt19937_64 random;
   for (const auto [count, width] :
        {std::array<uint64_t, 2>{1, 2}, {100, 2}, {200, 3}, {1'000'000'000, 3}}) {
-    EXPECT_EQ(epoch.PackColumn(CreateRows(layout, {&count, 1}, 1, random)).size(), 8 + 16 * width);
+    EXPECT_EQ(epoch.PackColumn(CreateRows(layout, {&count, 1}, 1, random)).size(), 16 + 16 * width);
   }
 }
 
 TEST_F(UserEpochTest, QueueMemoryIsBounded) {
-  EXPECT_NEAR(EstimatePlayQueueBytes(1'000'000, 100'000), 12e6, 1e6);
+  EXPECT_NEAR(EstimatePlayQueueBytes(1'000'000, 100'000), 8e6, 1e6);
   EXPECT_LT(EstimatePlayQueueBytes(size_t{1} << 33, 200'000), size_t{50} << 20);
 }
 
 TEST_F(UserEpochTest, SelectedRowsEqualThoseRowsPackedAlone) {
   SolverParameters parameters = CreateParameters(70);
   parameters.item_width_unit = 1;
+  parameters.min_item_norm_ratio = 3;
   const TestEpoch data(parameters, {1}, 50, {1});
   const UserEpoch epoch(parameters, kGridSize, /*is_refit=*/false);
   const Buffer packed = epoch.PackColumn(data.columns[0]);
@@ -362,10 +442,9 @@ TEST_F(UserEpochTest, UnpackRejectsWrongSizesWidthsAndScales) {
   const RowLayout layout(32);
   const UserEpoch epoch(CreateParameters(layout.rank), kGridSize, /*is_refit=*/false);
   Buffer packed = epoch.PackColumn(CreateRandomRows(layout, 3, Side::kItems));
-  Buffer table = Buffer::Allocate(4 * epoch.GetTableRowBytes());
+  ItemTable table(4 * epoch.GetTableRowBytes());
   const auto expect_corruption = [&](const Buffer& input, size_t row_count) {
-    ExpectError([&] { epoch.UnpackRows(input, row_count, table.mutable_data()); },
-                ErrorCode::kCorruption);
+    ExpectError([&] { epoch.UnpackRows(input, row_count, table); }, ErrorCode::kCorruption);
   };
   for (size_t size = 0; size < packed.size(); ++size) expect_corruption(packed.Slice(0, size), 3);
   expect_corruption(packed, 2);
@@ -373,9 +452,8 @@ TEST_F(UserEpochTest, UnpackRejectsWrongSizesWidthsAndScales) {
   SolverParameters compact = CreateParameters(layout.rank);
   compact.item_width_unit = 1;
   expect_corruption(PackItems(compact, CreateRandomRows(layout, 3).AsSpan<std::byte>()), 3);
-  ExpectError([&] { UnpackItems(compact, packed, 3, table.mutable_data()); },
-              ErrorCode::kCorruption);
-  packed.AsMutableSpan<uint32_t>()[1] |= 0xFF000000;
+  ExpectError([&] { table.AddPackedItems(compact, packed, 3); }, ErrorCode::kCorruption);
+  packed.AsMutableSpan<uint32_t>().back() |= 0xFF000000;
   expect_corruption(packed, 3);
 }
 

@@ -5,59 +5,74 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <utility>
 #include <vector>
 
 #include "base/simd_targets.h"
 #include "base/validation.h"
-#include "model/rows/row_math.h"
 
 #ifndef DSGD_ITEM_TABLE_TYPES
 #define DSGD_ITEM_TABLE_TYPES
 namespace dsgd {
 namespace {
 
-// Rows outside of these norms are packed as zeros. The longer ones have diverged.
+// Rows outside of these norms are omitted. The longer ones have diverged.
 constexpr float kMinSquaredNorm = 0x1p-80F;
 constexpr float kMaxSquaredNorm = 0x1p60F;
 constexpr uint32_t kMaxItemHeader = std::bit_cast<uint32_t>(0x1p40F) << 1;
 
+constexpr size_t CountPackedBitmapBytes(size_t row_count) { return (row_count + 63) / 64 * 8; }
+
 // The rows of a packed form, whose size matches its headers.
 struct PackedItems {
-  uint32_t GetHeader(size_t row) const {
+  // `position` counts only the rows that are present, that is, not omitted.
+  uint32_t GetHeader(size_t position) const {
     uint32_t header = 0;
-    std::memcpy(&header, headers + row * sizeof(header), sizeof(header));
+    std::memcpy(&header, headers + position * sizeof(header), sizeof(header));
     return header;
   }
 
   size_t row_count;
-  const std::byte* headers;
+  std::vector<uint32_t> present_rows;  // Ascending.
   const std::byte* planes;
+  const std::byte* headers;
 };
 
 // Writes a packed form with `row_count` rows.
 class PackedItemWriter {
  public:
-  PackedItemWriter(const RowLayout& layout, size_t row_count, size_t plane_count)
+  PackedItemWriter(const RowLayout& layout, size_t row_count, size_t max_present_count,
+                   size_t max_plane_count)
       : plane_bytes_(layout.padded_rank / 8),
-        packed_(Buffer::Allocate((row_count + 1) * sizeof(uint32_t) + plane_count * plane_bytes_)),
-        next_header_(packed_.AsMutableSpan<uint32_t>().data()),
-        next_plane_(packed_.mutable_data() + (row_count + 1) * sizeof(uint32_t)) {
-    *next_header_++ = static_cast<uint32_t>(row_count);
+        packed_(Buffer::Allocate((max_present_count + 1) * sizeof(uint32_t) +
+                                 CountPackedBitmapBytes(row_count) +
+                                 max_plane_count * plane_bytes_)),
+        bitmap_(packed_.mutable_data() + sizeof(uint32_t)),
+        next_plane_(std::fill_n(bitmap_, CountPackedBitmapBytes(row_count), std::byte{0})) {
+    const auto count = static_cast<uint32_t>(row_count);
+    std::memcpy(packed_.mutable_data(), &count, sizeof(count));
+    headers_.reserve(max_present_count);
   }
 
   // Returns where the planes of the next row go.
   std::byte* GetPlanes() const { return next_plane_; }
-  void FinishRow(uint32_t header) {
-    *next_header_++ = header;
+  void FinishRow(size_t row, uint32_t header) {
+    bitmap_[row / 8] |= std::byte{1} << row % 8;
+    headers_.push_back(header);
     next_plane_ += (header & kItemWidthMask) * plane_bytes_;
   }
-  Buffer Finish() const { return packed_.Slice(0, next_plane_ - packed_.data()); }
+  Buffer Finish() const {
+    const std::byte* const end =
+        std::ranges::copy(std::as_bytes(std::span(headers_)), next_plane_).out;
+    return packed_.Slice(0, end - packed_.data());
+  }
 
  private:
   const size_t plane_bytes_;
   Buffer packed_;
-  uint32_t* next_header_;
+  std::byte* const bitmap_;
   std::byte* next_plane_;
+  std::vector<uint32_t> headers_;
 };
 
 }  // namespace
@@ -95,11 +110,9 @@ HWY_INLINE float ChooseSpacing(const float* factors, size_t size, float squared_
   return 2 * hn::ReduceMax(FloatTag(), maxima) / static_cast<float>((1 << width) - 1);
 }
 
-// Writes the planes of the whitened `factors`, and returns their header.
-HWY_INLINE uint32_t PackRow(const float* factors, size_t size, uint32_t width, std::byte* planes) {
-  const float squared_norm = ComputeDotProduct(factors, factors, size);
-  const bool is_in_range = squared_norm >= kMinSquaredNorm && squared_norm <= kMaxSquaredNorm;
-  if (!is_in_range) return 0;
+// Writes the planes of the whitened `factors`, and returns the header of `multiple` times that row.
+HWY_INLINE uint32_t PackRow(const float* factors, size_t size, float squared_norm, float multiple,
+                            uint32_t width, std::byte* planes) {
   const auto inverse_spacing =
       hn::Set(FloatTag(), 1 / ChooseSpacing(factors, size, squared_norm, width));
   const int32_t max_code = (1 << width) - 1;
@@ -123,7 +136,8 @@ HWY_INLINE uint32_t PackRow(const float* factors, size_t size, uint32_t width, s
   }
   // With this scale the error is orthogonal to the row, so coarse rows do not shrink.
   const float multiplier = width <= kMaxCompactItemWidth ? kCompactLevelUnit : 1;
-  const float scale = squared_norm / (ComputeDotProduct(factors, levels, size) * multiplier);
+  const float scale =
+      multiple * squared_norm / (ComputeDotProduct(factors, levels, size) * multiplier);
   const float half_mean_square = ComputeDotProduct(levels, levels, size) *
                                  (multiplier * multiplier) / static_cast<float>(2 * size);
   const uint32_t scale_bits = (std::bit_cast<uint32_t>(scale) + (1U << 14)) >> 15;
@@ -137,32 +151,24 @@ Buffer PackItemsOnTarget(const SolverParameters& parameters, std::span<const std
   for (size_t offset = 0; offset < rows.size(); offset += layout.row_bytes) {
     plane_count += GetItemWidth(parameters, layout.GetState(&rows[offset]));
   }
-  PackedItemWriter writer(layout, rows.size() / layout.row_bytes, plane_count);
+  const size_t row_count = rows.size() / layout.row_bytes;
+  PackedItemWriter writer(layout, row_count, row_count, plane_count);
   const std::vector<float> scales = ComputeInverseSqrtPenalties(parameters);
+  const float min_norm = ComputeMinItemNorm(parameters);
   HWY_ALIGN float factors[kMaxRank];
-  for (size_t offset = 0; offset < rows.size(); offset += layout.row_bytes) {
-    WhitenRow(layout, &rows[offset], scales.data(), factors);
-    const uint32_t width = GetItemWidth(parameters, layout.GetState(&rows[offset]));
-    writer.FinishRow(PackRow(factors, layout.padded_rank, width, writer.GetPlanes()));
+  for (size_t index = 0; index < row_count; ++index) {
+    const std::byte* const row = &rows[index * layout.row_bytes];
+    WhitenRow(layout, row, scales.data(), factors);
+    const float squared_norm = ComputeDotProduct(factors, factors, layout.padded_rank);
+    const float multiple = std::max(min_norm / std::sqrt(squared_norm), 1.0F);
+    const bool is_present = squared_norm >= kMinSquaredNorm && squared_norm <= kMaxSquaredNorm &&
+                            DrawItemSample(squared_norm) * multiple < 1;
+    if (!is_present) continue;
+    writer.FinishRow(index,
+                     PackRow(factors, layout.padded_rank, squared_norm, multiple,
+                             GetItemWidth(parameters, layout.GetState(row)), writer.GetPlanes()));
   }
   return writer.Finish();
-}
-
-void RoundItemsToSignsOnTarget(const SolverParameters& parameters, std::span<std::byte> rows) {
-  const RowLayout layout(parameters.rank);
-  const std::vector<float> scales = ComputeInverseSqrtPenalties(parameters);
-  HWY_ALIGN float factors[kMaxRank];
-  for (size_t offset = 0; offset < rows.size(); offset += layout.row_bytes) {
-    WhitenRow(layout, &rows[offset], scales.data(), factors);
-    const float magnitude = std::sqrt(ComputeDotProduct(factors, factors, layout.padded_rank) /
-                                      static_cast<float>(layout.padded_rank));
-    for (size_t k = 0; k < layout.padded_rank; ++k)
-      factors[k] = factors[k] < 0 ? -magnitude : magnitude;
-    MixFactors(factors, layout.padded_rank, /*is_inverse=*/true);
-    for (size_t k = 0; k < layout.padded_rank; ++k)
-      factors[k] = k < layout.rank ? factors[k] / scales[k] : 0;
-    PackFactors(layout, kSolverRangeSide, factors, 1, &rows[offset]);
-  }
 }
 
 // Returns one bit for each lane, from bit `first` on.
@@ -188,11 +194,9 @@ HWY_INLINE void UnpackFullRow(uint32_t header, const std::byte* planes, size_t p
                               std::byte* row) {
   DSGD_UNROLL for (size_t first = 0; first < padded_rank; first += kLevelLaneCount) {
     auto levels = hn::Set(LevelTag(), static_cast<uint8_t>(1 - (1 << kFullItemWidth)));
-    if ((header & kItemWidthMask) != 0) {
-      DSGD_UNROLL for (size_t plane = 0; plane < kFullItemWidth; ++plane) {
-        levels = hn::MaskedAddOr(levels, LoadBits(LevelTag(), planes, plane * padded_rank + first),
-                                 levels, hn::Set(LevelTag(), static_cast<uint8_t>(2 << plane)));
-      }
+    DSGD_UNROLL for (size_t plane = 0; plane < kFullItemWidth; ++plane) {
+      levels = hn::MaskedAddOr(levels, LoadBits(LevelTag(), planes, plane * padded_rank + first),
+                               levels, hn::Set(LevelTag(), static_cast<uint8_t>(2 << plane)));
     }
     StoreLevels(LevelTag(), levels, header, first, row);
   }
@@ -223,12 +227,13 @@ HWY_INLINE void UnpackCompactRow(uint32_t header, const std::byte* planes, size_
   }
 }
 
-void UnpackItemsOnTarget(const SolverParameters& parameters, PackedItems items, std::byte* table) {
+void UnpackItemsOnTarget(const SolverParameters& parameters, const PackedItems& items,
+                         std::byte* table) {
   const bool is_compact = HasCompactItems(parameters);
   VisitPaddedRank(parameters.rank, [&]<uint32_t kPaddedRank>() HWY_ATTR {
     const size_t padded_rank = RowShape<kPaddedRank>{parameters.rank}.GetLayout().padded_rank;
     const std::byte* planes = items.planes;
-    for (size_t index = 0; index < items.row_count; ++index) {
+    for (size_t index = 0; index < items.present_rows.size(); ++index) {
       const uint32_t header = items.GetHeader(index);
       std::byte* const row = table + index * GetItemTableRowBytes(padded_rank, is_compact);
       if (is_compact) {
@@ -256,35 +261,51 @@ PackedItems ParseItems(const SolverParameters& parameters, const Buffer& packed)
   uint32_t row_count = 0;
   RequireValid(packed.size() >= sizeof(row_count), kPackedSubject, "size");
   std::memcpy(&row_count, packed.data(), sizeof(row_count));
-  const size_t header_bytes = (size_t{row_count} + 1) * sizeof(uint32_t);
-  RequireValid(header_bytes <= packed.size(), kPackedSubject, "row count");
-  const PackedItems items{row_count, packed.data() + sizeof(row_count),
-                          packed.data() + header_bytes};
+  const size_t planes_offset = sizeof(row_count) + CountPackedBitmapBytes(row_count);
+  RequireValid(planes_offset <= packed.size(), kPackedSubject, "row count");
+  PackedItems items{.row_count = row_count, .planes = packed.data() + planes_offset};
+  for (size_t first = 0; first < row_count; first += 64) {
+    uint64_t word = 0;
+    std::memcpy(&word, packed.data() + sizeof(row_count) + first / 8, sizeof(word));
+    for (; word != 0; word &= word - 1) {
+      items.present_rows.push_back(first + std::countr_zero(word));
+    }
+  }
+  const size_t header_bytes = items.present_rows.size() * sizeof(uint32_t);
+  RequireValid(planes_offset + header_bytes <= packed.size() &&
+                   (items.present_rows.empty() || items.present_rows.back() < row_count),
+               kPackedSubject, "bitmap");
+  items.headers = packed.data() + packed.size() - header_bytes;
   size_t plane_count = 0;
   uint32_t invalid_count = 0;
   const uint32_t max_width = HasCompactItems(parameters) ? kMaxCompactItemWidth : kFullItemWidth;
   const uint32_t min_width = HasCompactItems(parameters) ? 1 : kFullItemWidth;
-  for (size_t row = 0; row < row_count; ++row) {
-    const uint32_t header = items.GetHeader(row);
+  for (size_t position = 0; position < items.present_rows.size(); ++position) {
+    const uint32_t header = items.GetHeader(position);
     const uint32_t width = header & kItemWidthMask;
     plane_count += width;
     invalid_count += header > kMaxItemHeader ? 1 : 0;
-    invalid_count += (header == 0 ? min_width : width) - min_width > max_width - min_width ? 1 : 0;
+    invalid_count += width - min_width > max_width - min_width ? 1 : 0;
   }
   RequireValid(invalid_count == 0, kPackedSubject, "row header");
-  RequireValid(packed.size() == header_bytes + plane_count * PadToGroups(parameters.rank) / 8,
+  RequireValid(items.headers == items.planes + plane_count * PadToGroups(parameters.rank) / 8,
                kPackedSubject, "size");
   return items;
 }
 
 }  // namespace
 
-HWY_EXPORT(RoundItemsToSignsOnTarget);
 HWY_EXPORT(PackItemsOnTarget);
 HWY_EXPORT(UnpackItemsOnTarget);
 
-void RoundItemsToSigns(const SolverParameters& parameters, std::span<std::byte> item_rows) {
-  HWY_DYNAMIC_DISPATCH(RoundItemsToSignsOnTarget)(parameters, item_rows);
+float ComputeMinItemNorm(const SolverParameters& parameters) {
+  const std::vector<float> scales = ComputeInverseSqrtPenalties(parameters);
+  float squared_norm = 0;
+  for (size_t k = 0; k < parameters.prior.size(); ++k) {
+    squared_norm += (parameters.prior[k] * scales[k]) * (parameters.prior[k] * scales[k]);
+  }
+  return squared_norm <= kMaxSquaredNorm ? parameters.min_item_norm_ratio * std::sqrt(squared_norm)
+                                         : 0;
 }
 
 Buffer PackItems(const SolverParameters& parameters, std::span<const std::byte> item_rows) {
@@ -295,47 +316,60 @@ Buffer SelectPackedItems(const SolverParameters& parameters, const Buffer& packe
                          std::span<const uint32_t> indices) {
   const RowLayout layout(parameters.rank);
   const PackedItems items = ParseItems(parameters, packed);
-  std::vector<uint32_t> first_planes(items.row_count + 1);
-  for (uint32_t row = 0, sum = 0; row < items.row_count; ++row) {
-    first_planes[row + 1] = sum += items.GetHeader(row) & kItemWidthMask;
-  }
-  size_t plane_count = 0;
-  for (const uint32_t row : indices) {
-    RequireValid(row < items.row_count, "a selection of items", "index");
-    plane_count += first_planes[row + 1] - first_planes[row];
-  }
+  RequireValid(indices.empty() || indices.back() < items.row_count, "a selection of items",
+               "index");
   // Most rows are copied with one length, which has no branch to mispredict.
   constexpr size_t kCopyBytes = 64;
   const size_t plane_bytes = layout.padded_rank / 8;
-  PackedItemWriter writer(layout, indices.size(), plane_count + kCopyBytes / plane_bytes + 1);
+  PackedItemWriter writer(layout, indices.size(), items.present_rows.size(),
+                          (items.headers - items.planes + kCopyBytes) / plane_bytes + 1);
+  // For each row, 1 plus its index in the selection, or 0.
+  std::vector<uint32_t> selected_numbers(items.row_count);
+  for (uint32_t number = 0; const uint32_t row : indices) selected_numbers[row] = ++number;
   const std::byte* const end = packed.data() + packed.size();
-  for (const uint32_t row : indices) {
-    const uint32_t header = items.GetHeader(row);
-    const std::byte* const planes = items.planes + first_planes[row] * plane_bytes;
+  const std::byte* next_planes = items.planes;
+  for (size_t position = 0; position < items.present_rows.size(); ++position) {
+    const uint32_t header = items.GetHeader(position);
     const size_t size = (header & kItemWidthMask) * plane_bytes;
+    const std::byte* const planes = std::exchange(next_planes, next_planes + size);
+    const uint32_t number = selected_numbers[items.present_rows[position]];
+    if (number == 0) continue;
     if (size <= kCopyBytes && static_cast<size_t>(end - planes) >= kCopyBytes) [[likely]] {
       std::memcpy(writer.GetPlanes(), planes, kCopyBytes);
     } else {
       std::memcpy(writer.GetPlanes(), planes, size);
     }
-    writer.FinishRow(header);
+    writer.FinishRow(number - 1, header);
   }
   return writer.Finish();
 }
 
-void UnpackItems(const SolverParameters& parameters, const Buffer& packed, size_t row_count,
-                 std::byte* table) {
-  const PackedItems items = ParseItems(parameters, packed);
-  RequireValid(items.row_count == row_count, kPackedSubject, "row count");
-  HWY_DYNAMIC_DISPATCH(UnpackItemsOnTarget)(parameters, items, table);
+ItemTable::ItemTable(Buffer storage, size_t rows_offset)
+    : storage_(std::move(storage)), end_offset_(rows_offset) {
+  DSGD_CHECK(rows_offset >= kReservedBytes && rows_offset <= storage_.size());
+  std::fill_n(GetBytes(), kReservedBytes, std::byte{0});
 }
 
-Buffer CreateItemTable(const SolverParameters& parameters, std::span<const std::byte> item_rows) {
-  const RowLayout layout(parameters.rank);
-  const size_t row_count = item_rows.size() / layout.row_bytes;
-  Buffer table = Buffer::Allocate(row_count * GetItemTableRowBytes(parameters));
-  UnpackItems(parameters, PackItems(parameters, item_rows), row_count, table.mutable_data());
-  return table;
+std::vector<uint32_t> ItemTable::AddPackedItems(const SolverParameters& parameters,
+                                                const Buffer& packed, size_t row_count) {
+  const PackedItems items = ParseItems(parameters, packed);
+  RequireValid(items.row_count == row_count, kPackedSubject, "row count");
+  const size_t row_bytes = GetItemTableRowBytes(parameters);
+  const size_t byte_count = items.present_rows.size() * row_bytes;
+  size_t offset = end_offset_.fetch_add(byte_count);
+  DSGD_CHECK(offset + byte_count <= std::min<uint64_t>(storage_.size(), kMaxItemTableBytes));
+  HWY_DYNAMIC_DISPATCH(UnpackItemsOnTarget)(parameters, items, GetBytes() + offset);
+  std::vector<uint32_t> references(row_count);
+  for (const uint32_t row : items.present_rows) {
+    references[row] = std::exchange(offset, offset + row_bytes) / kItemReferenceBytes;
+  }
+  return references;
+}
+
+std::vector<uint32_t> ItemTable::AddItems(const SolverParameters& parameters,
+                                          const Buffer& item_rows) {
+  return AddPackedItems(parameters, PackItems(parameters, item_rows.AsSpan<std::byte>()),
+                        item_rows.size() / RowLayout(parameters.rank).row_bytes);
 }
 
 }  // namespace dsgd

@@ -21,11 +21,13 @@ namespace {
 template <uint32_t kPaddedRank, bool kIsCompact>
 class BatchSolver {
  public:
-  BatchSolver(const SolverParameters& parameters, const UserBatches& batches, std::byte* user_rows)
+  BatchSolver(const SolverParameters& parameters, const UserBatches& batches,
+              const std::byte* table, std::byte* user_rows)
       : shape_{parameters.rank},
         parameters_(parameters),
         batches_(batches),
-        item_rows_(batches.item_rows.data()),
+        plays_(batches.plays.data()),
+        table_(table),
         user_rows_(user_rows) {}
 
   HWY_NOINLINE void SolveBatches() {
@@ -62,6 +64,9 @@ class BatchSolver {
   HWY_INLINE std::byte* GetUserRow(uint32_t user) const {
     return user_rows_ + user * shape_.GetLayout().row_bytes;
   }
+  HWY_INLINE const std::byte* GetItemRow(const QueuedPlay& play) const {
+    return table_ + play.GetItemReference() * kItemReferenceBytes;
+  }
   HWY_INLINE std::byte* GetFactors(size_t slot) {
     return factors_ + slot * GetPaddedRank() * sizeof(int16_t);
   }
@@ -71,9 +76,8 @@ class BatchSolver {
       const std::byte* const row = GetUserRow(users[slot]);
       DSGD_FOR_EACH_GROUP StoreGroup(LoadGroup(row, index), GetFactors(slot), index);
       const auto state = std::bit_cast<SolvedUserState>(shape_.GetLayout().GetState(row));
-      squared_errors_[slot] = state.squared_error;
+      excess_errors_[slot] = state.excess_error;
       packed_scalars_[slot] = state.packed_scalars;
-      weight_sums_[slot] = state.weight_sum;
       squared_norms_[slot] = state.squared_norm;
     }
   }
@@ -82,8 +86,9 @@ class BatchSolver {
     for (size_t slot = 0; slot < users.size(); ++slot) {
       std::byte* const row = GetUserRow(users[slot]);
       DSGD_FOR_EACH_GROUP StoreGroup(LoadGroup(GetFactors(slot), index), row, index);
-      shape_.GetLayout().GetState(row) = std::bit_cast<RowState>(SolvedUserState{
-          squared_errors_[slot], packed_scalars_[slot], weight_sums_[slot], squared_norms_[slot]});
+      auto state = std::bit_cast<SolvedUserState>(shape_.GetLayout().GetState(row));
+      state = {excess_errors_[slot], packed_scalars_[slot], state.value_sum, squared_norms_[slot]};
+      shape_.GetLayout().GetState(row) = std::bit_cast<RowState>(state);
     }
   }
 
@@ -98,9 +103,8 @@ class BatchSolver {
   // a burst overlap.
   HWY_INLINE void PrefetchItems(size_t play) {
     if (prefetched_play_count_ > play + kPrefetchDistance) return;
-    for (const std::byte* row :
-         std::span(item_rows_ + prefetched_play_count_, kPrefetchBurstSize)) {
-      if (row == nullptr) break;  // The padding after the last play.
+    for (const QueuedPlay& next : std::span(plays_ + prefetched_play_count_, kPrefetchBurstSize)) {
+      const std::byte* const row = GetItemRow(next);
       DSGD_UNROLL for (size_t offset = 0;
                        offset < GetItemTableRowBytes(GetPaddedRank(), kIsCompact);
                        offset += kCacheLineBytes) {
@@ -152,9 +156,9 @@ class BatchSolver {
 
   // Takes the next step of the first `user_count` users.
   HWY_INLINE void StepUsers(size_t first_play, size_t user_count) {
-    const std::byte* const* const items = item_rows_ + first_play;
+    const QueuedPlay* const plays = plays_ + first_play;
     for (size_t slot = 0; slot < user_count; ++slot) {
-      const std::byte* const item = items[slot];
+      const std::byte* const item = GetItemRow(plays[slot]);
       ProductAccumulator products;
       DSGD_FOR_EACH_GROUP products.Add(LoadGroup(GetFactors(slot), index),
                                        LoadLevels<false>(item, index));
@@ -164,14 +168,18 @@ class BatchSolver {
     uint64_t rescaled_slots = 0;
     for (size_t first = 0; first < user_count; first += kPartLanes) {
       const auto is_active = hn::FirstN(FloatTag(), user_count - first);
-      const Floats values = hn::LoadU(FloatTag(), &batches_.values[first_play + first]);
+      const auto* const words = reinterpret_cast<const uint32_t*>(plays + first);
+      const Words low_words = hn::ConcatEven(WordTag(), hn::LoadU(WordTag(), words + kPartLanes),
+                                             hn::LoadU(WordTag(), words));
+      const Floats values =
+          hn::BitCast(FloatTag(), low_words & hn::Set(WordTag(), -kBucketUserCount));
       rescaled_slots |= ComputeCoefficients(first, is_active, values) << first;
     }
     for (; rescaled_slots != 0; rescaled_slots &= rescaled_slots - 1) {
       RescaleUser(std::countr_zero(rescaled_slots));
     }
     for (size_t slot = 0; slot < user_count; ++slot) {
-      const std::byte* const item = items[slot];
+      const std::byte* const item = GetItemRow(plays[slot]);
       std::byte* const user = GetFactors(slot);
       const Group coefficient = BroadcastCoefficient(coefficients_[slot]);
       // All loads precede the stores, so that a compact row is loaded once.
@@ -220,8 +228,7 @@ class BatchSolver {
                          (scale * to_floats(old_quantum) * set(kIsCompact ? kCompactLevelUnit : 1));
     const Floats residual = hn::IfThenZeroElse(values < set(0), set(1)) - score;
     const Floats step = residual * step_size;
-    add_to(squared_errors_, weight * residual * residual);
-    add_to(weight_sums_, weight);
+    add_to(excess_errors_, weight * (residual * residual - set(1)));
     const Floats squared_norm = add_to(squared_norms_, step * (score + score + step * gain));
 
     // The range must exceed the new norm, and the coefficient must fit 16 bits. Positive floats
@@ -258,9 +265,8 @@ class BatchSolver {
   // By slot, the index of a user in its batch.
   HWY_ALIGN std::byte factors_[kUserBatchSize * sizeof(typename RowShape<kPaddedRank>::Groups)];
   ProductSums product_sums_[kUserBatchSize]{};
-  HWY_ALIGN float squared_errors_[kUserBatchSize]{};
+  HWY_ALIGN float excess_errors_[kUserBatchSize]{};
   HWY_ALIGN uint32_t packed_scalars_[kUserBatchSize]{};
-  HWY_ALIGN float weight_sums_[kUserBatchSize]{};
   HWY_ALIGN float squared_norms_[kUserBatchSize]{};
   HWY_ALIGN uint32_t headers_[kUserBatchSize]{};
   HWY_ALIGN uint32_t shifts_[kUserBatchSize]{};
@@ -269,19 +275,20 @@ class BatchSolver {
   const RowShape<kPaddedRank> shape_;
   const SolverParameters& parameters_;
   const UserBatches& batches_;
-  const std::byte* const* const item_rows_;
+  const QueuedPlay* const plays_;
+  const std::byte* const table_;
   std::byte* const user_rows_;
   size_t prefetched_play_count_ = 0;
   size_t prefetched_user_count_ = 0;
 };
 
 void SolveUserBatchesOnTarget(const SolverParameters& parameters, const UserBatches& batches,
-                              std::byte* user_rows) {
+                              const std::byte* table, std::byte* user_rows) {
   VisitPaddedRank(parameters.rank, [&]<uint32_t kPaddedRank>() HWY_ATTR {
     if (HasCompactItems(parameters)) {
-      BatchSolver<kPaddedRank, true>(parameters, batches, user_rows).SolveBatches();
+      BatchSolver<kPaddedRank, true>(parameters, batches, table, user_rows).SolveBatches();
     } else {
-      BatchSolver<kPaddedRank, false>(parameters, batches, user_rows).SolveBatches();
+      BatchSolver<kPaddedRank, false>(parameters, batches, table, user_rows).SolveBatches();
     }
   });
 }
@@ -296,8 +303,8 @@ namespace dsgd {
 HWY_EXPORT(SolveUserBatchesOnTarget);
 
 void SolveUserBatches(const SolverParameters& parameters, const UserBatches& batches,
-                      std::byte* user_rows) {
-  HWY_DYNAMIC_DISPATCH(SolveUserBatchesOnTarget)(parameters, batches, user_rows);
+                      const std::byte* table, std::byte* user_rows) {
+  HWY_DYNAMIC_DISPATCH(SolveUserBatchesOnTarget)(parameters, batches, table, user_rows);
 }
 
 }  // namespace dsgd

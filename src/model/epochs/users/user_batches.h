@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "model/epochs/users/queued_play.h"
 #include "model/kernel/solver.h"
 
 namespace dsgd {
@@ -21,13 +22,13 @@ struct UserBatches {
   std::vector<uint32_t> users;        // In descending order of their number of plays.
   std::vector<uint32_t> first_steps;  // By batch, and then the number of steps.
   std::vector<uint32_t> first_plays;  // By step, and then the number of plays.
-  // By play. The rows are those of a table (model/epochs/users/item_table.h).
-  std::vector<const std::byte*> item_rows;
-  std::vector<float> values;
+  std::vector<QueuedPlay> plays;
+  std::vector<QueuedPlay> unsorted_plays;  // Only storage for SortBucket.
 };
 
-// `user_rows` have the form of model/epochs/users/user_rows.h.
+// `user_rows` have the form of model/epochs/users/user_rows.h, and `table` that of
+// model/epochs/users/item_table.h.
 void SolveUserBatches(const SolverParameters& parameters, const UserBatches& batches,
-                      std::byte* user_rows);
+                      const std::byte* table, std::byte* user_rows);
 
 }  // namespace dsgd

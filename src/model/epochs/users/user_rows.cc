@@ -52,6 +52,7 @@ class UserFinisher {
   explicit UserFinisher(const SolverParameters& parameters)
       : shape_{parameters.rank},
         learning_rate_(parameters.learning_rate),
+        value_multiplier_(parameters.value_multiplier),
         scales_(ComputeInverseSqrtPenalties(parameters)),
         prior_(parameters.prior) {
     prior_.resize(scales_.size());
@@ -70,8 +71,9 @@ class UserFinisher {
       for (size_t slot = 0; slot < count; ++slot) {
         const std::byte* const row = tile + slot * layout.row_bytes;
         const auto state = std::bit_cast<SolvedUserState>(layout.GetState(row));
-        squared_error += state.squared_error;
-        RestoreFactors(row, state.weight_sum, factors[slot]);
+        const float weight_sum = state.value_sum * value_multiplier_;
+        squared_error += std::max(weight_sum + state.excess_error, 0.0F);
+        RestoreFactors(row, weight_sum, factors[slot]);
         // Integer factors cannot show that a step was not finite.
         squared_norms[slot] =
             std::isfinite(state.squared_norm)
@@ -105,6 +107,7 @@ class UserFinisher {
 
   const RowShape<kPaddedRank> shape_;
   const float learning_rate_;
+  const float value_multiplier_;
   const std::vector<float> scales_;
   std::vector<float> prior_;  // Times scales_.
 };

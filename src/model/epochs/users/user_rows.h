@@ -12,9 +12,9 @@ namespace dsgd {
 
 // It takes the fields of a RowState that are 0 for the users of plays between epochs.
 struct SolvedUserState {
-  float squared_error;      // Weighted, and summed over the plays so far.
+  float excess_error;       // The sum of w (residual^2 - 1) over the steps so far.
   uint32_t packed_scalars;  // As in RowState. The bound only rises during the epoch.
-  float weight_sum;
+  float value_sum;  // That of w / value_multiplier over the plays so far, with or without a step.
   float squared_norm;  // Follows from the steps, so it omits their rounding errors.
 };
 static_assert(sizeof(SolvedUserState) == sizeof(RowState) &&
