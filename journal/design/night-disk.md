@@ -44,6 +44,20 @@ On 16 machines afterwards, the last worker finished 7 s after a night's comparis
 **The benchmark's commit of 3 to 4 s** is the disk. That night writes 2.6 GB of shards. One virtual disk took them in 1.1 s, and minutes later sustained only 0.9 to 1.5 GB/s.
 The guesses of a token bucket, of discards and of new blocks were wrong: idle time, deletions and overwriting did not change the rate. Why release 0.5.0 met the fast state more often is not known.
 
+## Several slow disks
+
+On 64 machines a night's commit still took 19 to 26 s: about six disks wrote at 190 MB/s, and 34 GB moved in 15 s. Two next jobs waited 25 s for such a disk.
+`BlobSlowDiskTest` has that commit with a thousandth of the bytes and rates. Its links need 7 s after the 2 s of the fast disks, since two slow disks share four neighbours. Simulated seconds, for three seeds:
+
+| Change | Reason | Commit |
+|---|---|---|
+| Before | | 24.6, 28.2, 25.8 |
+| Writes wait in the store's queue. Replications start in the order of their digests. The leader cancels a queued write once the blob has enough copies | The rename of a slow disk's first shard had waited behind all its writes, so none counted until the end. The order of the segments had kept the neighbours of only two slow disks busy at a time | 12.9, 16.3, 15.7 |
+| A node serves its queued blobs from memory, and each replication gets the source that has the fewest | A segment on two slow disks had one source for two copies | 10.1, 10.0, 10.0 |
+| Replicas report their digests when they are encoded, before the comparison | The copying, and that of a lost replica's shards, starts 1 to 4 s earlier (calculated) | Not in this test |
+
+A slow disk is idle about a second after the commit, so no job waits for it. The cost is that it lacks most of its own shards, which the next night fetches from other workers during its early rounds.
+
 ## Not built
 
 | Option | Calculated effect | Why not |

@@ -136,11 +136,15 @@ void BlobDeletion::DeleteSurplusCopies(const Digest& digest, uint64_t last_repor
 
 void BlobDeletion::RemoveUnneededCopies(const NodeRecord& node,
                                         std::vector<proto::blob::Copy> copies,
-                                        bool are_references_known) {
-  const auto is_needed = [this, &node, are_references_known](const proto::blob::Copy& copy) {
+                                        bool are_references_known, bool are_pending) {
+  const auto is_needed = [=, this, &node](const proto::blob::Copy& copy) {
     const BlobEntry* blob = index_.FindBlob(DecodeBlobKey(copy.key()));
     if (blob == nullptr || blob->reference_count == 0)
       return !are_references_known || suspension_count_ > 0;
+    if (are_pending) {
+      const BlobPlacement& placement = repair_.GetPlacement(*blob);
+      return !placement.IsSufficient(placement.SelectKeepers(blob->ListHolders()));
+    }
     return node.identity.role == NodeRole::kWorker ||
            repair_.GetPlacement().GetRule().uses_meta_nodes || blob->is_under_replicated;
   };

@@ -35,9 +35,10 @@ class BlobDeletion {
   // Call it only while all references and inventories are known.
   void StartDueDeletions();
 
-  // Removes those of the node's unreadable copies and failed writes that it need not retry.
+  // Removes those of the node's unreadable copies and failed writes that it need not retry. If
+  // `are_pending`, they are writes that wait for its disk, and other nodes' copies replace them.
   void RemoveUnneededCopies(const NodeRecord& node, std::vector<proto::blob::Copy> copies,
-                            bool are_references_known);
+                            bool are_references_known, bool are_pending);
 
  private:
   bool IsSuspended(const BlobEntry& blob) const;

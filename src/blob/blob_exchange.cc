@@ -140,7 +140,11 @@ const BlobSource& BlobExchange::GetSource(const Digest& digest, const Download& 
                                           uint64_t attempt_index) const {
   // Readers of one blob start at different sources.
   const Address& local_address = network_.GetLocalAddress();
-  const uint64_t first_index = HashBytes(local_address.data(), local_address.size(), digest.low);
+  const auto assigned = std::ranges::find_if(download.sources, &BlobSource::is_assigned);
+  const uint64_t first_index =
+      assigned != download.sources.end()
+          ? assigned - download.sources.begin()
+          : HashBytes(local_address.data(), local_address.size(), digest.low);
   return download.sources[(first_index + attempt_index) % download.sources.size()];
 }
 

@@ -23,7 +23,8 @@ namespace dsgd {
 struct BlobSource {
   Address address;
   uint64_t incarnation = 0;
-  bool is_writing = false;  // As in proto::blob::Source.
+  bool is_writing = false;  // These two are as in proto::blob::Source.
+  bool is_assigned = false;
 
   bool operator==(const BlobSource& other) const {
     return address == other.address && incarnation == other.incarnation;

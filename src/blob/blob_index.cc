@@ -79,6 +79,20 @@ void BlobIndex::RemoveCopy(const NodeRecord& node, const Digest& digest) {
 
 void BlobIndex::ClearInventory(const std::string& node_name) {
   inventories_[node_name] = {.first_report_number = report_count_ + 1};
+  pending_writes_.erase(node_name);
+}
+
+void BlobIndex::SetPendingWrites(const NodeRecord& node, DigestSet digests) {
+  pending_writes_.erase(node.identity.name);
+  if (!digests.empty()) pending_writes_[node.identity.name] = {&node, std::move(digests)};
+}
+
+NodeList BlobIndex::ListWriters(const Digest& digest) const {
+  NodeList writers;
+  for (const auto& [name, writes] : pending_writes_) {
+    if (writes.second.contains(digest)) writers.push_back(writes.first);
+  }
+  return writers;
 }
 
 void BlobIndex::Review(const Digest& digest) {

@@ -45,6 +45,11 @@ class BlobIndex {
   // The node's session has ended. A sweep of its digests must have been added.
   void ClearInventory(const std::string& node_name);
 
+  // `digests` replace the node's earlier ones. They are as in Report::pending.
+  void SetPendingWrites(const NodeRecord& node, DigestSet digests);
+  // Returns the nodes that last reported the blob as a pending write.
+  NodeList ListWriters(const Digest& digest) const;
+
   Inventory& GetInventory(const std::string& node_name) { return inventories_[node_name]; }
   // Returns the ReportedCopy::report_number of the newest copy.
   uint64_t GetReportCount() const { return report_count_; }
@@ -76,6 +81,8 @@ class BlobIndex {
   const std::function<void(const Digest&, BlobEntry&)> review_;
   BlobTable blobs_;
   std::map<std::string, Inventory> inventories_;
+  // By node name. No set is empty.
+  std::map<std::string, std::pair<const NodeRecord*, DigestSet>> pending_writes_;
   uint64_t report_count_ = 0;
   uint64_t max_blob_size_ = 0;
   std::deque<Sweep> sweeps_;

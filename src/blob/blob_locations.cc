@@ -22,7 +22,8 @@ void BlobLocations::ApplyReport(const NodeRecord& node, const proto::blob::Repor
   repair_.GetSpace().UpdateRoom(node);
   if (has_stall_ended) on_stall_ended_();
   deletion_.RemoveUnneededCopies(node, {report.unusable().begin(), report.unusable().end()},
-                                 /*are_references_known=*/references_.IsSettled());
+                                 references_.IsSettled(), /*are_pending=*/false);
+  RecordPendingWrites(node, report);
   for (const auto& key : report.lost()) {
     index_.RemoveCopy(node, DecodeBlobKey(key));
     index_.Review(DecodeBlobKey(key));
@@ -40,16 +41,37 @@ void BlobLocations::ApplyReport(const NodeRecord& node, const proto::blob::Repor
   for (const auto& key : report.locate()) SendLocation(node, DecodeBlobKey(key));
 }
 
+void BlobLocations::RecordPendingWrites(const NodeRecord& node, const proto::blob::Report& report) {
+  if (report.is_writing() && report.pending().empty()) return;
+  DigestSet digests;
+  for (const auto& write : report.pending()) digests.insert(DecodeBlobKey(write.key()));
+  index_.SetPendingWrites(node, std::move(digests));
+  deletion_.RemoveUnneededCopies(node, {report.pending().begin(), report.pending().end()},
+                                 references_.IsSettled(), /*are_pending=*/true);
+}
+
 void BlobLocations::SendLocation(const NodeRecord& node, const Digest& digest) {
   proto::blob::Location* location = orders_.GetPendingOrders(node.identity.name).add_locations();
   EncodeBlobKey(digest, location->mutable_key());
   NodeList holders = ListHolders(digest);
   repair_.ExcludeFirstCopySenders(holders);
+  NodeList idle_sources = holders;  // They need not read behind their own writes.
+  std::erase_if(idle_sources, [this](const NodeRecord* holder) {
+    return !holder->fault.empty() || index_.GetInventory(holder->identity.name).is_writing;
+  });
+  for (const NodeRecord* writer : index_.ListWriters(digest)) {
+    if (writer == &node || std::ranges::count(holders, writer) > 0) continue;
+    holders.push_back(writer);
+    idle_sources.push_back(writer);
+  }
+  const NodeRecord* assigned = orders_.AssignSource(node.identity.name, digest, idle_sources);
   for (const NodeRecord* holder : holders) {
     proto::blob::Source* source = location->add_sources();
     source->set_address(holder->identity.address);
     source->set_incarnation(holder->identity.incarnation);
-    source->set_is_writing(index_.GetInventory(holder->identity.name).is_writing);
+    source->set_is_writing(index_.GetInventory(holder->identity.name).is_writing &&
+                           std::ranges::count(idle_sources, holder) == 0);
+    source->set_is_assigned(holder == assigned);
   }
 }
 

@@ -32,6 +32,7 @@ class BlobLocations {
   NodeList ListHolders(const Digest& digest);
 
  private:
+  void RecordPendingWrites(const NodeRecord& node, const proto::blob::Report& report);
   void SendLocation(const NodeRecord& node, const Digest& digest);
 
   const EventLoop& loop_;

@@ -37,6 +37,8 @@ void BlobOrders::AddReplication(const std::string& node, const Digest& digest, u
   int64_t position = ++replication_count_;
   // A commit does not wait for the urgent repairs that were queued before it.
   if (priority.level == ReplicationPriority::kUrgent) position = -position;
+  // The shards of one slow disk have the same few holders, so the digests mix those of all disks.
+  if (priority.level == ReplicationPriority::kRoutine) position = 0;
   if (priority.committed_at_ms > 0) position = -priority.committed_at_ms;
   entry->second = {size, {priority.level, position, digest}};
   target.queue.insert(entry->second.key);
@@ -67,8 +69,30 @@ void BlobOrders::RemoveNode(const std::string& node) {
   throttled_nodes_.erase(node);
   const auto target = targets_.extract(node);
   if (!target) return;
-  for (const auto& [digest, size] : target.mapped().active_sizes)
+  for (const auto& [digest, size] : target.mapped().active_sizes) {
     EndBackgroundReplication(node, digest);
+    ReleaseSource(target.mapped(), digest);
+  }
+}
+
+const NodeRecord* BlobOrders::AssignSource(const std::string& node, const Digest& digest,
+                                           const NodeList& candidates) {
+  const auto entry = targets_.find(node);
+  if (entry == targets_.end() || !entry->second.active_sizes.contains(digest)) return nullptr;
+  Target& target = entry->second;
+  const auto assigned = target.sources.find(digest);
+  if (assigned != target.sources.end() && std::ranges::count(candidates, assigned->second) > 0)
+    return assigned->second;
+  ReleaseSource(target, digest);
+  if (candidates.empty()) return nullptr;
+  const NodeRecord* source =
+      std::ranges::min(candidates, {}, [this](const auto* other) { return source_counts_[other]; });
+  ++source_counts_[source];
+  return target.sources[digest] = source;
+}
+
+void BlobOrders::ReleaseSource(Target& target, const Digest& digest) {
+  if (const auto source = target.sources.extract(digest)) --source_counts_.at(source.mapped());
 }
 
 void BlobOrders::RemoveReplication(const std::string& node, const Digest& digest) {
@@ -77,6 +101,7 @@ void BlobOrders::RemoveReplication(const std::string& node, const Digest& digest
   if (const auto active = target.active_sizes.extract(digest)) {
     target.active_bytes -= active.mapped();
     EndBackgroundReplication(node, digest);
+    ReleaseSource(target, digest);
     target.active_first_copies.erase(digest);
     target.received_bytes.erase(digest);
     target.advanced_digests.erase(digest);

@@ -13,6 +13,7 @@
 
 #include "base/event_loop.h"
 #include "base/hash.h"
+#include "blob/blob_placement.h"
 #include "protocol/blob.pb.h"
 #include "protocol/membership_view.h"
 
@@ -59,6 +60,11 @@ class BlobOrders {
   // RemoveReplication for one that has succeeded.
   void CompleteReplication(const std::string& node, const Digest& digest);
 
+  // Returns the source of an active replication, or null for any other download. A replication
+  // keeps its source while that is among `candidates`, and otherwise gets the one that has fewest.
+  const NodeRecord* AssignSource(const std::string& node, const Digest& digest,
+                                 const NodeList& candidates);
+
   void RecordProgress(const std::string& node, const Digest& digest, uint64_t received_bytes);
   uint64_t GetReceivedBytes(const std::string& node, const Digest& digest) const;
 
@@ -83,6 +89,7 @@ class BlobOrders {
     std::map<Digest, QueuedReplication> queued;
     std::map<Digest, uint64_t> active_sizes;
     std::set<Digest> active_first_copies;  // No replication of a later level starts beside them.
+    std::map<Digest, const NodeRecord*> sources;  // Of active replications.
     uint64_t active_bytes = 0;
     uint64_t room_bytes = UINT64_MAX;
     std::map<Digest, uint64_t> received_bytes;  // The maximum that an active replication reported.
@@ -92,6 +99,7 @@ class BlobOrders {
     int timeout_multiplier = 1;
   };
 
+  void ReleaseSource(Target& target, const Digest& digest);
   void EndBackgroundReplication(const std::string& node, const Digest& digest);
   void ResumeBackgroundReplications();
   Target& ScheduleFlush(const std::string& node);
@@ -101,6 +109,7 @@ class BlobOrders {
   EventLoop& loop_;
   MembershipView& membership_;
   std::map<std::string, Target> targets_;
+  std::map<const NodeRecord*, size_t> source_counts_;  // Of all Target::sources.
   std::set<std::string> unflushed_nodes_;
   int64_t replication_count_ = 0;
   ReplicationPriority::Level max_level_ = ReplicationPriority::kBackground;

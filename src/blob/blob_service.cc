@@ -144,7 +144,8 @@ class BlobService::State {
     for (const auto& location : orders.locations()) {
       std::vector<BlobSource> sources;
       for (const auto& source : location.sources()) {
-        sources.push_back({source.address(), source.incarnation(), source.is_writing()});
+        sources.push_back(
+            {source.address(), source.incarnation(), source.is_writing(), source.is_assigned()});
       }
       exchange_.SetSources(DecodeBlobKey(location.key()), sources);
     }
@@ -211,7 +212,10 @@ class BlobService::State {
 
   // A slow disk may finish no blob for a long time, and a cancelled write is not reported either.
   void ReportWritingPeriodically() {
-    if (store_.HasPendingWrites() != has_reported_writing_) SendReport({});
+    proto::blob::Report report = CreateReport(store_.ListPendingWrites());
+    report.mutable_pending()->Swap(report.mutable_added());
+    if (!report.pending().empty() || store_.HasPendingWrites() != has_reported_writing_)
+      SendReport(report);
     loop_.PostAfter(kWritingCheckInterval, scope_.Bind([this] { ReportWritingPeriodically(); }));
   }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <utility>
 
@@ -16,8 +17,8 @@ constexpr Duration kStoreTickInterval = std::chrono::seconds(1);
 constexpr uint64_t kProbeIntervalSeconds = 10;
 constexpr uint64_t kListingIntervalSeconds = 10;
 constexpr uint64_t kCapacityToleranceDivisor = 32;
-// The disk is stalled if no task ends for this long, plus the time that the unfinished tasks take
-// at the slowest acceptable rate.
+// The disk is stalled if no read, or no write, ends for this long, plus the time that the tasks
+// ahead of it take at the slowest acceptable rate.
 constexpr uint64_t kStallTimeoutSeconds = 15;
 constexpr uint64_t kSlowestDiskBytesPerSecond = 10 << 20;
 
@@ -136,14 +137,55 @@ void BlobStore::StartWrite(const Digest& digest, Buffer content, std::function<v
       pending_writes_
           .insert_or_assign(digest, PendingWrite{std::move(content), next_copy_id_++, size})
           .second;
-  if (is_new && is_loaded_) WriteTemporaryFile(digest);
+  if (!is_new || !is_loaded_) return;
+  queued_writes_.push_back(digest);
+  StartQueuedWrites();
+}
+
+const Buffer* BlobStore::FindPendingContent(const Digest& digest) const {
+  const auto write = pending_writes_.find(digest);
+  return write == pending_writes_.end() || write->second.is_probe ? nullptr
+                                                                  : &write->second.content;
+}
+
+std::vector<BlobCopy> BlobStore::ListPendingWrites() const {
+  std::vector<BlobCopy> writes;
+  for (const auto& [digest, write] : pending_writes_) {
+    if (write_error_.empty() && !write.is_cancelled)
+      writes.push_back({digest, write.id, write.size});
+  }
+  return writes;
+}
+
+// No write may be queued or running.
+void BlobStore::QueuePendingWrites() {
+  for (const auto& [digest, write] : pending_writes_) queued_writes_.push_back(digest);
+  StartQueuedWrites();
+}
+
+void BlobStore::StartQueuedWrites() {
+  const size_t max_running_count = std::max<size_t>(executor_.GetThreadCount(), 3) - 1;
+  while (!queued_writes_.empty() && running_write_count_ < max_running_count) {
+    const Digest digest = queued_writes_.front();
+    queued_writes_.pop_front();
+    if (pending_writes_.at(digest).is_probe) {
+      ProbeSpace(digest);
+    } else {
+      WriteTemporaryFile(digest);
+    }
+  }
 }
 
 void BlobStore::Remove(const Digest& digest, uint64_t copy_id) {
-  // A task may be running, so ResumeWrites erases the write.
   const auto write = pending_writes_.find(digest);
-  if (write != pending_writes_.end() && write->second.id == copy_id)
-    write->second.is_cancelled = true;
+  if (write != pending_writes_.end() && write->second.id == copy_id) {
+    if (std::erase(queued_writes_, digest) > 0) {
+      pending_writes_.erase(write);
+      PostWriteCallbacks(digest);
+    } else {
+      write->second.is_cancelled = true;  // A task may be running, so ResumeWrites erases it.
+    }
+  }
   const auto copy = copies_.find(digest);
   if (copy == copies_.end() || copy->second.id != copy_id) return;
   copies_.erase(copy);
@@ -153,6 +195,8 @@ void BlobStore::Remove(const Digest& digest, uint64_t copy_id) {
 
 void BlobStore::Read(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read,
                      bool is_read_once) {
+  if (const Buffer* pending = FindPendingContent(digest))
+    return loop_.Post(scope_.Bind(std::bind_front(std::move(on_read), *pending)));
   auto content = std::make_shared<std::optional<Buffer>>();
   ReadCopy(
       digest,
@@ -166,6 +210,11 @@ void BlobStore::Read(const Digest& digest, std::function<void(std::optional<Buff
 
 void BlobStore::ReadChunk(const Digest& digest, uint64_t offset, uint64_t max_size,
                           const std::function<void(std::optional<BlobChunk>)>& on_read) {
+  if (const Buffer* pending = FindPendingContent(digest); pending && offset < pending->size()) {
+    const Buffer content = pending->Slice(offset, std::min(max_size, pending->size() - offset));
+    return loop_.Post(
+        scope_.Bind(std::bind_front(on_read, BlobChunk{content, offset, pending->size()})));
+  }
   const auto copy = copies_.find(digest);
   if (copy == copies_.end() || (offset == 0 && copy->second.size <= max_size)) {
     return Read(digest, [on_read](const std::optional<Buffer>& content) {
@@ -249,7 +298,7 @@ void BlobStore::RunDiskTask(Activity& activity, uint64_t byte_count, std::functi
       scope_.Bind([&activity, byte_count, done = std::move(done)](std::optional<Error> error) {
         --activity.task_count;
         activity.byte_count -= byte_count;
-        activity.seconds_without_progress = 0;
+        activity.seconds_without_progress = activity.max_awaited_bytes = 0;
         done(std::move(error));
       }));
 }
@@ -273,7 +322,7 @@ void BlobStore::LoadInventory() {
     for (const auto& [digest, size] : *found) AddCopy(digest, size);
     UpdateCapacity(*free_bytes);
     handler_.on_loaded();
-    for (const auto& [digest, write] : pending_writes_) WriteTemporaryFile(digest);
+    QueuePendingWrites();
   });
 }
 
@@ -311,7 +360,7 @@ void BlobStore::AddFoundFiles(const std::map<Digest, uint64_t>& sizes) {
 }
 
 void BlobStore::WriteTemporaryFile(const Digest& digest) {
-  if (pending_writes_.at(digest).is_probe) return ProbeSpace(digest);
+  ++running_write_count_;
   const Buffer& content = pending_writes_.at(digest).content;
   auto write_file = [&disk = disk_, digest, content] {
     DSGD_CHECK(Digest::Compute(content.AsText()) == digest, "blob {}", digest.ToHex());
@@ -319,9 +368,14 @@ void BlobStore::WriteTemporaryFile(const Digest& digest) {
   };
   RunDiskTask(writes_, content.size(), write_file,
               [this, digest](const std::optional<Error>& error) {
-                if (error) return RecordWriteError(*error);
-                pending_renames_.push_back(digest);
-                UpdateDirectory();
+                --running_write_count_;
+                if (error) {
+                  RecordWriteError(*error);
+                } else {
+                  pending_renames_.push_back(digest);
+                  UpdateDirectory();
+                }
+                StartQueuedWrites();
               });
 }
 
@@ -455,7 +509,10 @@ void BlobStore::RecordWriteError(const Error& error) {
 void BlobStore::Tick() {
   ++tick_count_;
   for (Activity* activity : {&reads_, &writes_}) {
-    if (activity->task_count > 0) ++activity->seconds_without_progress;
+    if (activity->task_count == 0) continue;
+    ++activity->seconds_without_progress;
+    activity->max_awaited_bytes =
+        std::max(activity->max_awaited_bytes, reads_.byte_count + writes_.byte_count);
   }
   UpdateFault();
   is_listing_due_ |= tick_count_ % kListingIntervalSeconds == 0;
@@ -478,20 +535,20 @@ void BlobStore::ResumeWrites() {
     if (write.is_cancelled) PostWriteCallbacks(digest);
   }
   std::erase_if(pending_writes_, [](const auto& entry) { return entry.second.is_cancelled; });
-  for (const auto& [digest, write] : pending_writes_) {
+  for (const auto& [digest, write] : pending_writes_)
     unusable_copies_.push_back({digest, write.id, write.size});
-    WriteTemporaryFile(digest);
-  }
+  QueuePendingWrites();
   const bool is_probe_due = !write_error_.empty() || tick_count_ % kProbeIntervalSeconds == 0;
   if (is_probe_due && pending_writes_.empty()) ProbeDisk();
   if (is_listing_due_ && !is_updating_directory_) FindUnknownFiles();
 }
 
 void BlobStore::UpdateFault() {
-  const uint64_t timeout_seconds =
-      kStallTimeoutSeconds + (reads_.byte_count + writes_.byte_count) / kSlowestDiskBytesPerSecond;
   const bool is_stalled =
-      std::max(reads_.seconds_without_progress, writes_.seconds_without_progress) > timeout_seconds;
+      std::ranges::any_of(std::array{reads_, writes_}, [](const auto& activity) {
+        return activity.seconds_without_progress >
+               kStallTimeoutSeconds + activity.max_awaited_bytes / kSlowestDiskBytesPerSecond;
+      });
   const std::string fault =
       is_stalled ? "disk stalled: reads or writes do not complete" : write_error_;
   if (fault == fault_) return;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -70,6 +71,7 @@ class BlobStore {
   BlobStore(EventLoop& loop, Disk& disk, Executor& executor, Handler handler);
 
   // Retries until the write succeeds. It verifies an existing copy, and replaces a corrupt one.
+  // Writes start in order, and leave one of the executor's threads to reads and renames.
   // `on_written`, if not empty, is called from the loop once the copy is durable or Remove has
   // cancelled the write.
   void Write(const Digest& digest, Buffer content, std::function<void()> on_written = {});
@@ -89,8 +91,8 @@ class BlobStore {
   // Does nothing unless `copy_id` names the current copy, or the current write, which it cancels.
   void Remove(const Digest& digest, uint64_t copy_id);
 
-  // Calls `on_read`, from the loop, with the verified content of the durable copy, if there is one.
-  // `is_read_once` selects Disk::ReadFileOnce.
+  // Calls `on_read`, from the loop, with the content of a pending write or the verified content of
+  // the durable copy, if there is one. `is_read_once` selects Disk::ReadFileOnce.
   void Read(const Digest& digest, std::function<void(std::optional<Buffer>)> on_read,
             bool is_read_once = false);
 
@@ -102,6 +104,8 @@ class BlobStore {
   void Verify(const Digest& digest, std::function<void(bool is_intact)> on_verified);
 
   bool HasPendingWrites() const { return !pending_writes_.empty(); }
+  // Returns the writes that wait for a disk without errors.
+  std::vector<BlobCopy> ListPendingWrites() const;
   bool IsLoaded() const { return is_loaded_; }
   // Returns up to `limit` readable copies, in the order of their digests, from `first` on.
   std::vector<BlobCopy> ListCopies(const Digest& first, size_t limit) const;
@@ -141,6 +145,8 @@ class BlobStore {
     size_t task_count = 0;
     uint64_t byte_count = 0;
     uint64_t seconds_without_progress = 0;
+    // Of all activities' unfinished tasks: the maximum during those seconds.
+    uint64_t max_awaited_bytes = 0;
   };
 
   void RunDiskTask(Activity& activity, uint64_t byte_count, std::function<void()> work,
@@ -151,6 +157,9 @@ class BlobStore {
   void FindUnknownFiles();
   void AddFoundFiles(const std::map<Digest, uint64_t>& sizes);
   void StartWrite(const Digest& digest, Buffer content, std::function<void()> on_written);
+  const Buffer* FindPendingContent(const Digest& digest) const;
+  void QueuePendingWrites();
+  void StartQueuedWrites();
   void WriteTemporaryFile(const Digest& digest);
   void ProbeSpace(const Digest& digest);
   void RemoveAbandonedCopies();
@@ -180,6 +189,8 @@ class BlobStore {
   std::vector<BlobCopy> unusable_copies_;  // Since the last tick.
 
   std::map<Digest, PendingWrite> pending_writes_;
+  std::deque<Digest> queued_writes_;  // Those of `pending_writes_` that await a task.
+  size_t running_write_count_ = 0;
   std::multimap<Digest, std::function<void()>> write_callbacks_;
   std::vector<Digest> pending_renames_;  // Their temporary files are synced.
   std::map<std::string, std::weak_ptr<const PartialCopy>> partial_copies_;  // By temporary name.

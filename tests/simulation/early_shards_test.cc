@@ -70,6 +70,30 @@ TEST(EarlyShards, StayUntilTheCommit) {
       CreateComparedJobs);
 }
 
+TEST(EarlyShards, BypassAStalledDiskBeforeTheCommit) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const RunState& state = script.history.state;
+        script.WaitUntil(
+            [&] { return script.history.jobs.size() == 2 && state.epochs_committed() == 3; },
+            "the last epoch of the second job");
+        script.faults.StallDiskFor(script.ListMembers(2).front(), 200s);
+        const auto count_sent_bytes = [&] {
+          uint64_t byte_count = 0;
+          for (const std::string& name : script.cluster.worker_names)
+            byte_count +=
+                script.cluster.FindProcess(name)->network.GetSentByteCount(Channel::kBlobs);
+          return byte_count;
+        };
+        const uint64_t byte_count = count_sent_bytes();
+        SetMetaTaskDelay(script, 20s);
+        script.WaitUntil([&] { return count_sent_bytes() > byte_count; }, "a replication");
+        EXPECT_NE(state.timer(), RunState::COMMIT);
+        ExpectPromptCommit(script);
+      },
+      CreateComparedJobs);
+}
+
 TEST(EarlyShards, SurviveACrashOfTheLeaderAndTheOwner) {
   ExpectScriptToPass(
       [](Script& script) {

@@ -115,8 +115,12 @@ TEST(Outage, ABrokenLinkSparesTheLastReplica) {
               return script.ListMembers(0).size() == 2 && script.ListMembers(0)[1] == "worker-1";
             },
             "the new replica");
-        script.RunFor(6s);
-        EXPECT_EQ(script.ListMembers(0), std::vector<std::string>{"worker-0"});
+        std::vector<std::string> last_members;  // A job that has committed has none.
+        for (int step = 0; step < 60; ++step) {
+          script.RunFor(100ms);
+          if (!script.ListMembers(0).empty()) last_members = script.ListMembers(0);
+        }
+        EXPECT_EQ(last_members, std::vector<std::string>{"worker-0"});
         EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
       },
       [](Scenario& scenario) {

@@ -11,10 +11,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Returns the paths that any seed reached.
-std::set<std::string> RunSeeds(const std::function<void(Scenario&)>& change_scenario) {
+// Returns the paths that any seed reached. Further seeds run until one has reached `rare_path`.
+std::set<std::string> RunSeeds(const std::function<void(Scenario&)>& change_scenario,
+                               const std::string& rare_path = "") {
   std::set<std::string> paths;
-  for (uint64_t seed = 0; seed < 30; ++seed) {
+  const auto is_rare_path_missing = [&] {
+    return !rare_path.empty() && !paths.contains(rare_path);
+  };
+  for (uint64_t seed = 0; seed < (is_rare_path_missing() ? 300 : 30); ++seed) {
     const SimulationRecord record =
         RunSimulation({.seed = seed, .change_scenario = change_scenario});
     EXPECT_THAT(record.violations, testing::IsEmpty()) << "seed " << seed;
@@ -88,7 +92,7 @@ TEST(StoredSegments, ARestartUsesWhatPowerCutsAndDamageHaveLeft) {
                        {FaultKind::kPowerCut, Trigger::kCheckpoint}};
   };
   EXPECT_THAT(
-      RunSeeds(set_faults),
+      RunSeeds(set_faults, "stored segment fails to load"),
       testing::IsSupersetOf({"restart with stored segments", "stored segments and a checkpoint",
                              "one worker loads two stored segments", "stored segment fails to load",
                              "restart with another ingest"}));

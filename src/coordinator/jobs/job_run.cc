@@ -282,6 +282,8 @@ class JobRun::State {
                                               std::move(*report.mutable_pass_report()), attachment);
     } else if (report.has_saved_shards()) {
       checkpointer_.AddReport(name, std::move(*report.mutable_saved_shards()), GetTime());
+    } else if (report.has_early_shards()) {
+      checkpointer_.AddEarlyShards(state_.placement(), name, report.early_shards());
     } else if (report.has_pass_spec()) {
       attempt_->passes.ReceivePass(attachment);
     } else if (failures_.RecordReport(state_, node, report, memory_.HasSharedMemory())) {

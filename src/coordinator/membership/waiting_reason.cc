@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <vector>
+
+#include "blob/blob_repair.h"
 
 namespace dsgd {
 
@@ -19,9 +22,10 @@ std::string FindWaitingReason(const Membership& membership, bool is_committing) 
   const NodeRecord& first = *faulty_nodes.front();
   const std::string others =
       faulty_nodes.size() > 1 ? fmt::format(" and {} more", faulty_nodes.size() - 1) : "";
-  return fmt::format(
-      "{}{} cannot store shards ({}); free space with `dsgd model delete`, or repair or add disks",
-      first.identity.name, others, first.fault);
+  const bool is_any_disk_full = std::ranges::any_of(faulty_nodes, HasFullDisk);
+  return fmt::format("{}{} cannot store shards ({}); {}repair or add disks", first.identity.name,
+                     others, first.fault,
+                     is_any_disk_full ? "free space with `dsgd model delete`, or " : "");
 }
 
 }  // namespace dsgd

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/digest_list.h"
+
 namespace dsgd {
 namespace {
 
@@ -37,6 +39,8 @@ void Checkpointer::ResetToState(const RunState& state) {
   collector_.reset();
   if (HasPlacedSegments(state)) return;
   reports_.clear();
+  early_reporters_.clear();
+  early_references_.clear();
   deletion_suspension_ = {};
 }
 
@@ -78,6 +82,21 @@ void Checkpointer::AddReport(const std::string& worker, proto::job::SavedShards 
                              TimePoint now) {
   progressed_at_ = now;
   reports_.emplace_back(worker, std::move(report));
+}
+
+void Checkpointer::AddEarlyShards(const Placement& placement, const std::string& worker,
+                                  const proto::job::SavedShards& report) {
+  const uint32_t segment = report.segment();
+  if (std::cmp_greater_equal(segment, placement.segments_size())) return;
+  early_reporters_.emplace(segment, worker);
+  size_t writer_count = 0;
+  for (const Member& member : placement.segments(static_cast<int>(segment)).members()) {
+    if (member.stage() != Member::IN_SYNC) continue;
+    if (!early_reporters_.contains({segment, GetNode(placement, member.node()).name()})) return;
+    ++writer_count;
+  }
+  early_references_[segment] =
+      blobs_.AddWriterReference(ParseDigests(report.digests()), writer_count);
 }
 
 // A report for a later pass waits until this leader has learned of that pass.

@@ -3,7 +3,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <variant>
@@ -47,6 +49,10 @@ class Checkpointer {
   bool IsCheckpointStalled(TimePoint now) const;
 
   void AddReport(const std::string& worker, proto::job::SavedShards report, TimePoint now);
+  // Once every in-sync replica of the segment has reported, its missing copies can be made while
+  // the job is compared.
+  void AddEarlyShards(const Placement& placement, const std::string& worker,
+                      const proto::job::SavedShards& report);
   // Call it when a copy of any blob was reported.
   void RecordBlobProgress(TimePoint now) { progressed_at_ = now; }
 
@@ -74,6 +80,8 @@ class Checkpointer {
   std::optional<ShardCollector> collector_;
   proto::run::Checkpoint pending_;  // The one that `collector_` follows, without its shards.
   std::vector<std::pair<std::string, proto::job::SavedShards>> reports_;
+  std::set<std::pair<uint32_t, std::string>> early_reporters_;  // With their segments.
+  std::map<uint32_t, ReleaseHandle> early_references_;          // By segment.
   ReleaseHandle checkpoint_reference_;
   ReleaseHandle fallback_reference_;
   // Until a new leader knows what workers are saving, and while they save ahead of the final pass.

@@ -20,7 +20,10 @@ bool ReplicaSaver::TryStartStep(const PassOrder& order,
     PassSpec final_spec = order.spec;
     final_spec.is_final = true;
     StartStep(CreateShardStep(final_spec, engine),
-              [this](const auto& digests) { final_digests_ = digests; });
+              [this, is_early = !order.spec.is_final](const auto& digests) {
+                final_digests_ = digests;
+                if (is_early) SendEarlyReport();
+              });
   } else if (order.spec.is_final && known_item_digests_.size() < CountKnownItemBlobs(data_)) {
     StartStep(CreateKnownItemStep(engine),
               [this](const auto& digests) { known_item_digests_ = digests; });
@@ -94,6 +97,14 @@ void ReplicaSaver::RecordShards(uint32_t pass, const std::vector<Digest>& digest
   for (const Digest& blob : known_item_digests_)
     saved_shards_->add_known_item_digests(blob.ToHex());
   is_reported_ = false;
+}
+
+void ReplicaSaver::SendEarlyReport() {
+  proto::job::Report report;
+  report.mutable_early_shards()->set_segment(data_.segment);
+  for (const Digest& digest : final_digests_)
+    report.mutable_early_shards()->add_digests(digest.ToHex());
+  context_.send_report(std::move(report), {});
 }
 
 void ReplicaSaver::SendReport() {

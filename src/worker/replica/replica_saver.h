@@ -38,6 +38,7 @@ class ReplicaSaver {
                                     const std::shared_ptr<SegmentEngine>& engine);
   ShardSaverContext CreateKnownItemStep(const std::shared_ptr<SegmentEngine>& engine);
   void StartStep(ShardSaverContext step, std::function<void(const std::vector<Digest>&)> on_saved);
+  void SendEarlyReport();
   void RecordShards(uint32_t pass, const std::vector<Digest>& digests);
 
   const ReplicaContext& context_;

@@ -27,12 +27,13 @@ struct CachingDisk : SimulatedDisk {
 struct StoreFixture {
   explicit StoreFixture(uint64_t seed = 0) : simulator(seed) { Restart(); }
 
-  void Restart() {
+  // With an `executor`, the process stays.
+  void Restart(Executor* executor = nullptr) {
     store.reset();
-    process = std::make_unique<SimulatedProcess>(simulator);
+    if (executor == nullptr) process = std::make_unique<SimulatedProcess>(simulator);
     copy_ids.clear();
     store = std::make_unique<BlobStore>(
-        *process, disk, *process,
+        *process, disk, executor != nullptr ? *executor : *process,
         BlobStore::Handler{
             .on_added = [this](const std::vector<BlobCopy>& copies) { AddCopies(copies); },
             .on_lost = [this](const Digest& digest) { copy_ids.erase(digest); },
@@ -186,6 +187,36 @@ TEST(BlobStoreTest, AStalledDiskIsAFaultButAPausedProcessIsNot) {
   fixture.simulator.RunFor(20s);
   EXPECT_THAT(fixture.fault, testing::StartsWith("disk stalled"));
   EXPECT_TRUE(fixture.simulator.RunUntil([&] { return fixture.fault.empty(); }, 101h));
+}
+
+// Runs one task per second, in order.
+struct SlowExecutor : Executor {
+  explicit SlowExecutor(EventLoop& event_loop) : loop(event_loop) {}
+
+  void Submit(std::function<void()> task) override {
+    idle_at = std::max(idle_at, loop.GetTime()) + 1s;
+    loop.PostAfter(idle_at - loop.GetTime(), std::move(task));
+  }
+  size_t GetThreadCount() const override { return 1; }
+
+  EventLoop& loop;
+  TimePoint idle_at;
+};
+
+TEST(BlobStoreTest, ALongQueueOfWritesDelaysNoReadAndIsNoFault) {
+  StoreFixture fixture;
+  const Digest stored = fixture.WriteAndWait("stored");
+  SlowExecutor executor(*fixture.process);
+  fixture.Restart(&executor);
+  fixture.simulator.RunFor(2s);
+  Digest last;
+  for (int index = 0; index < 60; ++index) last = fixture.Write(std::to_string(index));
+  EXPECT_EQ(fixture.Read(last).value_or(Buffer()).AsText(), "59");
+  bool is_read = false;
+  fixture.store->Read(stored, [&](const auto& content) { is_read = content.has_value(); });
+  EXPECT_TRUE(fixture.simulator.RunUntil([&] { return is_read; }, 4s));
+  EXPECT_FALSE(fixture.simulator.RunUntil([&] { return !fixture.fault.empty(); }, 150s));
+  EXPECT_THAT(fixture.copy_ids, testing::SizeIs(61));
 }
 
 TEST(BlobStoreTest, WritingAnIntactBlobAgainNeedsNoSpace) {

@@ -42,6 +42,53 @@ TEST(BlobSlowDiskTest, ACommitCopiesFromIdleDisksToIdleDisks) {
   }
 }
 
+// The commit of 400M users on 64 workers, with a thousandth of the bytes and of the links' rates.
+struct LargeCommit {
+  static constexpr int kLargeWorkerCount = 64;
+  static constexpr int kShardsPerWorker = 32;
+
+  LargeCommit() : cluster(0, 1) {
+    cluster.memory_limit_bytes = 8 << 20;
+    for (int index = 0; index < kLargeWorkerCount; ++index) {
+      cluster.AddNode(GetName(index), index);
+      cluster.links.blob_send_rates[GetName(index)] = 250'000;
+      cluster.processes.at(GetName(index)).disk_executor.task_duration = 10ms;
+    }
+    cluster.simulator.RunFor(2s);
+    // They would need over 30 s. Two pairs of them share shards.
+    for (const int index : {3, 4, 17, 30, 32, 50})
+      cluster.processes.at(GetName(index)).disk_executor.task_duration = 320ms;
+    for (int shard = 0; shard < kShardsPerWorker * kLargeWorkerCount; ++shard) {
+      const int segment = shard / kShardsPerWorker;
+      digests.push_back(
+          cluster.Store(fmt::format("{:62000}", shard),
+                        {GetName(segment), GetName(segment + 1), GetName(segment + 2)}));
+    }
+    reference = cluster.leader->blobs.AddReference(digests, /*is_urgent=*/false);
+  }
+
+  static std::string GetName(int index) {
+    return fmt::format("worker-{}", index % kLargeWorkerCount);
+  }
+
+  StorageCluster cluster;
+  std::vector<Digest> digests;
+  ReleaseHandle reference;
+};
+
+// The links of six workers need 7 s for the shards of the first pair, after 2 s of their own
+// writes.
+TEST(BlobSlowDiskTest, AllSlowDisksAreBypassedAtOnceAndDropTheirWrites) {
+  LargeCommit commit;
+  commit.cluster.simulator.RunFor(12s);
+  EXPECT_TRUE(commit.cluster.leader->blobs.AreDurable(commit.digests));
+  commit.cluster.simulator.RunFor(3s);
+  const SimulatedDisk::Image files = commit.cluster.disks.at("worker-17").GetDurableImage();
+  EXPECT_LT(files.size(), 48);
+  commit.cluster.simulator.RunFor(10s);
+  EXPECT_LE(commit.cluster.disks.at("worker-17").GetDurableImage().size(), files.size());
+}
+
 TEST(BlobSlowDiskTest, EquallySlowDisksCopyNothing) {
   StorageCluster cluster(kWorkerCount, kWorkerCount);
   std::map<int, Duration> task_durations;
