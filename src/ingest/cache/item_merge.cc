@@ -20,8 +20,11 @@ size_t CountItems(const ItemInput& input) {
 class IndexAllocator {
  public:
   explicit IndexAllocator(const ItemInput& input) : index_limit_(input.index_limit) {
-    for (uint32_t index = 0; index < index_limit_; ++index) {
-      if (!input.items.Contains(index)) free_indices_.push_back(index);
+    for (uint32_t first = 0; first < index_limit_; first += 64) {
+      for (uint64_t word = ~input.items.GetWords()[first / 64]; word != 0; word &= word - 1) {
+        if (const uint32_t index = first + std::countr_zero(word); index < index_limit_)
+          free_indices_.push_back(index);
+      }
     }
   }
 
@@ -62,7 +65,16 @@ std::vector<Buffer> IndexChunks(std::vector<Buffer> chunks) {
 
 std::vector<HashedId> DecodeItems(const ItemInput& input, size_t number, uint64_t hash_key) {
   std::vector<HashedId> ids = DecodeIdChunk(input.chunks[number], input.index_limit, hash_key);
-  std::erase_if(ids, [&](const HashedId& id) { return !input.items.Contains(id.payload); });
+  constexpr size_t kPrefetchDistance = 32;
+  const uint64_t* const words = input.items.GetWords().data();
+  size_t kept_count = 0;
+  for (size_t position = 0; position < ids.size(); ++position) {
+    __builtin_prefetch(
+        &words[ids[std::min(position + kPrefetchDistance, ids.size() - 1)].payload / 64]);
+    ids[kept_count] = ids[position];
+    kept_count += input.items.Contains(ids[position].payload) ? 1 : 0;
+  }
+  ids.resize(kept_count);
   return ids;
 }
 
@@ -74,6 +86,7 @@ std::vector<HashedId> MergeIds(std::span<const HashedId> ids, std::span<const Ha
   std::vector<uint32_t> new_positions;
   auto next = ids.begin();
   for (const HashedId& id : added) {
+    map.PrefetchIndex(added[std::min<size_t>(&id - added.data() + 16, added.size() - 1)].payload);
     const auto first = next;
     while (next != ids.end() &&
            (next->hash < id.hash || (next->hash == id.hash && next->GetId() < id.GetId())))
@@ -118,8 +131,8 @@ ItemInput ItemInput::FromTable(const SharedIdTable& table, RoundContext& context
   return input;
 }
 
-ItemMap::ItemMap(uint32_t index_limit) : indices_(index_limit) {
-  std::ranges::fill(indices_, kNoIndex);
+ItemMap::ItemMap(uint32_t index_limit, Executor& executor) : indices_(index_limit) {
+  FillInParallel(indices_, kNoIndex, executor);
 }
 
 MergedDictionary MergeItems(std::vector<ItemInput> inputs, RoundContext& context) {
@@ -128,7 +141,8 @@ MergedDictionary MergeItems(std::vector<ItemInput> inputs, RoundContext& context
   MergedDictionary result;
   for (ItemInput& input : inputs) {
     input.chunks = IndexChunks(std::move(input.chunks));
-    result.maps.push_back(&input == &main_input ? ItemMap() : ItemMap(input.index_limit));
+    result.maps.push_back(&input == &main_input ? ItemMap()
+                                                : ItemMap(input.index_limit, context.executor));
   }
   IndexAllocator allocator(main_input);
   context.RunParallel(inputs.size() > 1 ? kIdChunkCount : 0, [&](size_t number) {

@@ -23,8 +23,9 @@ struct ItemInput {
 class ItemMap {
  public:
   ItemMap() = default;  // It keeps every index.
-  explicit ItemMap(uint32_t index_limit);
+  ItemMap(uint32_t index_limit, Executor& executor);
 
+  void PrefetchIndex(uint32_t item) const { __builtin_prefetch(&indices_[item], 1); }
   void SetIndex(uint32_t item, uint32_t merged_item) { indices_[item] = merged_item; }
 
   // Replaces the member `get_item` of each of `rows`. Throws kCorruption if the input lacks one.

@@ -13,12 +13,14 @@ namespace dsgd::shuffle {
 // A user with more rows is divided into several records, which may repeat items.
 inline constexpr size_t kRowsPerRecord = 1 << 14;
 
-// The arrays are longer than their counts.
+// The arrays are longer than their counts by at least kRowsPerVector.
 struct PairRows {
+  static constexpr size_t kRowsPerVector = 16;
+
   // Makes room for `count` rows, and as many pairs.
   void Reserve(size_t count) {
-    if (count < partitions.size()) return;
-    const size_t size = count + count / 2 + 1;
+    if (count + kRowsPerVector <= partitions.size()) return;
+    const size_t size = count + count / 2 + kRowsPerVector;
     items.resize(size);
     offsets.resize(size + 1);
     partitions.resize(size);

@@ -95,6 +95,11 @@ class RecordedLog {
     return std::views::iota(offsets_[user], offsets_[user + 1]);
   }
   void AppendRunRows(uint32_t run, const TimeOrigins& origins, RecordedRows& rows) const;
+  // The three dependent loads of a user's rows.
+  void PrefetchUserOffset(uint32_t user) const { __builtin_prefetch(&offsets_[user]); }
+  void PrefetchUserRuns(uint32_t user) const {
+    __builtin_prefetch(static_cast<const void*>(runs_.data() + offsets_[user]));
+  }
   void PrefetchUserRows(uint32_t user) const;
 
  private:

@@ -1,6 +1,8 @@
 #include "ingest/cache/row_checksum.h"
 
+#include <atomic>
 #include <bit>
+#include <utility>
 
 #include "base/short_text.h"
 #include "ingest/shuffle/pair_store.h"
@@ -21,6 +23,10 @@ uint32_t ComputeDetailFactor(uint64_t key_hash, RowTime time, float value) {
   const uint64_t hash =
       value == 0 ? key_hash : HashCounter(key_hash + std::bit_cast<uint32_t>(value), time);
   return static_cast<uint32_t>(hash) | 1;
+}
+
+uint32_t LoadEntry(uint32_t& entry) {
+  return std::atomic_ref(entry).load(std::memory_order_relaxed);
 }
 
 }  // namespace
@@ -49,7 +55,7 @@ uint32_t ComputeReadChecksum(const RatingBatch& batch, std::string_view partitio
 
 MergedRowChecksum::MergedRowChecksum(const SnapshotHeader& header, const SortedIdTable& items,
                                      Executor& executor)
-    : item_hash_prefixes_(items.ListHashPrefixes(executor)) {
+    : item_entries_(items.ListHashPrefixes(executor)) {
   const RowFormat format(header);
   for (int index = 0; index < header.partitions_size(); ++index) {
     const RowFormat::Partition& widths = format.partitions[index];
@@ -57,10 +63,6 @@ MergedRowChecksum::MergedRowChecksum(const SnapshotHeader& header, const SortedI
     partitions_.push_back({key_hash, widths.first_time, widths.time_bytes > 0});
     unit_factors_.push_back(ComputeDetailFactor(key_hash, widths.first_time, 1));
   }
-}
-
-inline uint32_t MergedRowChecksum::GetItemFactor(uint32_t item) const {
-  return ComputeItemFactor(item_hash_prefixes_[item / 2], item % 2);
 }
 
 inline uint32_t MergedRowChecksum::ComputeRowFactor(const PairRows& pairs, size_t row) const {
@@ -72,27 +74,51 @@ inline uint32_t MergedRowChecksum::ComputeRowFactor(const PairRows& pairs, size_
 }
 
 // Prefix sums avoid a mispredicted branch at the end of each pair, and give the prefetches time.
-uint32_t MergedRowChecksum::ComputeChecksum(uint64_t user_hash, const PairRows& pairs,
-                                            RowScratch<uint32_t>& scratch) const {
+uint32_t MergedRowChecksum::AddRecord(uint64_t user_hash, const PairRows& pairs,
+                                      RowScratch<uint32_t>& scratch) {
   const std::span items = std::span(pairs.items).first(pairs.pair_count);
-  for (const uint32_t item : items) __builtin_prefetch(&item_hash_prefixes_[item / 2]);
+  uint32_t* const entries = item_entries_.data();
+  for (const uint32_t item : items) __builtin_prefetch(&entries[item / 2]);
   const size_t row_count = pairs.GetRowCount();
-  uint32_t* const prefix_sums = scratch.Reserve(row_count + 1);
+  uint32_t* const prefix_sums = scratch.Reserve(row_count + items.size() + 1);
   uint32_t sum = prefix_sums[0] = 0;
-  for (size_t row = 0; row < row_count; ++row)
-    prefix_sums[row + 1] = sum += ComputeRowFactor(pairs, row);
-  uint32_t checksum = 0;
-  for (size_t pair = 0; pair < items.size(); ++pair) {
-    checksum += GetItemFactor(items[pair]) *
-                (prefix_sums[pairs.offsets[pair + 1]] - prefix_sums[pairs.offsets[pair]]);
+  if (pairs.has_details) {
+    for (size_t row = 0; row < row_count; ++row)
+      prefix_sums[row + 1] = sum += ComputeRowFactor(pairs, row);
+  } else {
+    const uint32_t* const unit_factors = unit_factors_.data();
+    const uint16_t* const partitions = pairs.partitions.data();
+#pragma GCC unroll 4
+    for (size_t row = 0; row < row_count; ++row)
+      prefix_sums[row + 1] = sum += unit_factors[partitions[row]];
   }
+  uint32_t* const unmarked_items = prefix_sums + row_count + 1;
+  size_t unmarked_count = 0;
+  uint32_t checksum = 0;
+  uint32_t first_sum = 0;
+  for (const uint32_t* end = pairs.offsets.data() + 1; const uint32_t item : items) {
+    const uint32_t entry = LoadEntry(entries[item / 2]);
+    const uint32_t end_sum = prefix_sums[*end++];
+    checksum += ComputeItemFactor(entry, item % 2) * (end_sum - std::exchange(first_sum, end_sum));
+    unmarked_items[unmarked_count] = item / 2;
+    unmarked_count += ~entry % 2;
+  }
+  for (const uint32_t index : std::span(unmarked_items, unmarked_count))
+    std::atomic_ref(entries[index]).store(LoadEntry(entries[index]) | 1, std::memory_order_relaxed);
   return ComputeUserFactor(user_hash) * checksum;
 }
 
+ItemSet MergedRowChecksum::ListUsedItems(Executor& executor) const {
+  return SelectItems(executor, item_entries_.size(),
+                     [&](uint32_t index) { return item_entries_[index] % 2 != 0; });
+}
+
 void MergedRowChecksum::AddPartitionChecksums(uint64_t user_hash, const PairRows& pairs,
-                                              std::map<uint16_t, uint32_t>& checksums) const {
+                                              std::map<uint16_t, uint32_t>& checksums) {
   for (size_t pair = 0; pair < pairs.pair_count; ++pair) {
-    const uint32_t factor = ComputeUserFactor(user_hash) * GetItemFactor(pairs.items[pair]);
+    const uint32_t item = pairs.items[pair];
+    const uint32_t factor = ComputeUserFactor(user_hash) *
+                            ComputeItemFactor(LoadEntry(item_entries_[item / 2]), item % 2);
     for (size_t row = pairs.offsets[pair]; row < pairs.offsets[pair + 1]; ++row)
       checksums[pairs.partitions[row]] += factor * ComputeRowFactor(pairs, row);
   }

@@ -19,16 +19,19 @@ namespace dsgd::shuffle {
 uint32_t ComputeReadChecksum(const RatingBatch& batch, std::string_view partition_key,
                              const TrainingOptions& options);
 
-// Computes the same from merged rows. Thread-safe.
+// Computes the same from merged rows. Its table of items also marks those that the rows use, which
+// saves a second cache miss per pair. Thread-safe.
 class MergedRowChecksum {
  public:
   // The partitions and the items of all rows are indices in `header` and `items`.
   MergedRowChecksum(const SnapshotHeader& header, const SortedIdTable& items, Executor& executor);
 
-  uint32_t ComputeChecksum(uint64_t user_hash, const PairRows& pairs,
-                           RowScratch<uint32_t>& scratch) const;
+  // Marks the items of `pairs` as used, and returns the checksum of their rows.
+  uint32_t AddRecord(uint64_t user_hash, const PairRows& pairs, RowScratch<uint32_t>& scratch);
   void AddPartitionChecksums(uint64_t user_hash, const PairRows& pairs,
-                             std::map<uint16_t, uint32_t>& checksums) const;
+                             std::map<uint16_t, uint32_t>& checksums);
+  // It follows the last AddRecord.
+  ItemSet ListUsedItems(Executor& executor) const;
 
  private:
   struct Partition {
@@ -37,12 +40,12 @@ class MergedRowChecksum {
     bool has_several_times = false;
   };
 
-  uint32_t GetItemFactor(uint32_t item) const;
   uint32_t ComputeRowFactor(const PairRows& pairs, size_t row) const;
 
   std::vector<Partition> partitions_;
   std::vector<uint32_t> unit_factors_;  // By partition, of a row without details.
-  Array<uint32_t> item_hash_prefixes_;
+  // By index: the upper 31 bits of the item's hash, and below them whether it is used.
+  Array<uint32_t> item_entries_;
 };
 
 }  // namespace dsgd::shuffle

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cfloat>
 #include <map>
 
 #include "model/objectives/objective.h"
@@ -57,7 +58,6 @@ RecordedRowWeigher::RowClass RecordedRowWeigher::ClassifyRows(ValueKind series,
 [[gnu::always_inline]] inline std::optional<RecordedRowWeigher::RowClass>
 RecordedRowWeigher::ClassifyRow(const PairRows& pairs, size_t row) const {
   const Partition& partition = partitions_[pairs.partitions[row]];
-  if (!pairs.has_details) return partition.row_class;
   if ((partition.series & kRatingSeries) != 0 && pairs.values[row] == 0) return std::nullopt;
   return partition.has_several_times ? ClassifyRows(partition.series, pairs.times[row])
                                      : partition.row_class;
@@ -74,30 +74,67 @@ RecordedRowWeigher::RowSums RecordedRowWeigher::GetRowSums(const std::optional<R
               ((kind & kTermMask) != kLatestRow ? RowSums::kEarlierRow : 0)};
 }
 
-[[gnu::always_inline]] inline bool RecordedRowWeigher::AppendPairRows(const PairRows& pairs,
-                                                                      size_t pair,
-                                                                      LoggedRow*& output) const {
-  const uint32_t item = pairs.items[pair];
-  const bool is_undecayed = !is_refit_ && item % 2 != 0;  // It is held out.
-  bool has_newest_row = false;
-  for (size_t row = pairs.offsets[pair], end = pairs.offsets[pair + 1]; row < end; ++row) {
-    const std::optional<RowClass> row_class = ClassifyRow(pairs, row);
-    if (!row_class) {
-      *output++ = {item, 0, kNeutralSeries};
-      continue;
-    }
-    has_newest_row |= row_class->is_newest;
-    const RowDecay::Weight weight = is_undecayed ? RowDecay::Weight{0, 1} : row_class->weight;
-    const ValueKind value_kind = row_class->value_kind | weight.series;
-    const float value = weight.Apply(pairs.has_details ? pairs.values[row] : 1);
-    if (needs_weights_ && row_class->is_decayed) {
+[[gnu::always_inline]] inline bool RecordedRowWeigher::AppendRow(const PairRows& pairs,
+                                                                 uint32_t item, size_t row,
+                                                                 LoggedRow*& output) const {
+  const auto append = [&](const RowClass& row_class, float input_value) {
+    const bool is_undecayed = !is_refit_ && item % 2 != 0;  // It is held out.
+    const RowDecay::Weight weight = is_undecayed ? RowDecay::Weight{0, 1} : row_class.weight;
+    const ValueKind value_kind = row_class.value_kind | weight.series;
+    const float value = weight.Apply(input_value);
+    if (needs_weights_ && row_class.is_decayed) {
       *output++ = {item, value, value_kind | kValueSum};
       *output++ = {item, weight.Apply(1), value_kind | kWeightSum};
     } else {
       *output++ = {item, value, value_kind};
     }
-  }
+    return row_class.is_newest;
+  };
+  if (!pairs.has_details) return append(partitions_[pairs.partitions[row]].row_class, 1);
+  if (const std::optional<RowClass> row_class = ClassifyRow(pairs, row))
+    return append(*row_class, pairs.values[row]);
+  *output++ = {item, 0, kNeutralSeries};
+  return false;
+}
+
+[[gnu::always_inline]] inline bool RecordedRowWeigher::AppendPairRows(const PairRows& pairs,
+                                                                      size_t pair,
+                                                                      LoggedRow*& output) const {
+  bool has_newest_row = false;
+  for (size_t row = pairs.offsets[pair], end = pairs.offsets[pair + 1]; row < end; ++row)
+    has_newest_row |= AppendRow(pairs, pairs.items[pair], row, output);
   return has_newest_row;
+}
+
+[[gnu::always_inline]] inline void RecordedRowWeigher::AppendSummedPairRows(
+    const PairRows& pairs, size_t pair, LoggedRow*& output) const {
+  const uint32_t item = pairs.items[pair];
+  const size_t first_row = pairs.offsets[pair];
+  size_t row = pairs.offsets[pair + 1];
+  const RowSums* const prefix_sums = prefix_sums_.data();
+  double sum = prefix_sums[row].value - prefix_sums[first_row].value;
+  if ((!is_refit_ && item % 2 != 0) || std::abs(sum) > FLT_MAX) [[unlikely]] {
+    AppendPairRows(pairs, pair, output);
+    return;
+  }
+  const uint64_t counts = prefix_sums[row].counts - prefix_sums[first_row].counts;
+  const auto count_other_rows = [&](size_t end) {
+    return static_cast<uint16_t>((prefix_sums[end].counts - prefix_sums[first_row].counts) /
+                                 RowSums::kOtherRow);
+  };
+  if (count_other_rows(row) < row - first_row) {
+    // The sum of n floats has at most n parts.
+    const ValueKind value_kind = plain_series_ | (~RowSums::GetInvertedAge(counts) & kTermMask);
+    do {
+      const auto part = static_cast<float>(sum);
+      *output++ = {item, part, value_kind};
+      sum -= part;
+    } while (sum != 0);
+  }
+  // The other rows are mostly the newest ones, which are last.
+  for (; count_other_rows(row) > 0; --row) {
+    if (count_other_rows(row - 1) != count_other_rows(row)) AppendRow(pairs, item, row - 1, output);
+  }
 }
 
 void RecordedRowWeigher::AppendLoggedRows(const PairRows& pairs,
@@ -118,6 +155,7 @@ bool RecordedRowWeigher::ComputePrefixSums(const PairRows& pairs) {
   if (!pairs.has_details) {
     const RowSums* const unit_sums = unit_sums_.data();
     const uint16_t* const partitions = pairs.partitions.data();
+#pragma GCC unroll 4
     for (size_t row = 0; row < row_count; ++row) {
       const RowSums& added = unit_sums[partitions[row]];
       sums = prefix_sums[row + 1] = {sums.value + added.value, sums.counts + added.counts};
@@ -141,7 +179,6 @@ PlainPairs RecordedRowWeigher::SumPlainPairs(const PairRows& pairs,
   if (prefix_sums_.size() <= row_count) {
     prefix_sums_.resize(row_count + 1);
     plain_pairs_.resize(row_count);
-    plain_indices_.resize(row_count);
     other_indices_.resize(row_count + 1);
   }
   if (!ComputePrefixSums(pairs)) {
@@ -152,41 +189,42 @@ PlainPairs RecordedRowWeigher::SumPlainPairs(const PairRows& pairs,
   const uint32_t* const offsets = pairs.offsets.data();
   const uint32_t* const items = pairs.items.data();
   PlainPair* const plain_pairs = plain_pairs_.data();
-  uint32_t* const plain_indices = plain_indices_.data();
   uint32_t* const other_indices = other_indices_.data();
-  size_t plain_count = 0;
   size_t other_count = 0;
   // The bits of magnitudes are ordered like their values.
   uint64_t largest_bits = 0;
-  size_t largest = 0;
+  uint32_t largest = 0;
   RowSums first;
-  for (uint32_t pair = 0, pair_count = pairs.pair_count; pair < pair_count; ++pair) {
+  PlainPair* plain_pair = plain_pairs;
+  const uint32_t pair_count = pairs.pair_count;
+  for (uint32_t pair = 0; pair < pair_count; ++pair) {
     const RowSums end = prefix_sums[offsets[pair + 1]];
     const double sum = end.value - first.value;
     const uint64_t counts = end.counts - first.counts;
     first = end;
     const uint64_t is_other =
         (static_cast<uint32_t>(counts) >= RowSums::kOtherRow ? 1 : 0) | items[pair] % 2;
-    const int inverted_age = (static_cast<uint16_t>(counts) != 0 ? 1 : 0) |
-                             (static_cast<uint16_t>(counts / RowSums::kEarlierRow) != 0 ? 2 : 0);
-    plain_pairs[plain_count] = {sum, items[pair], static_cast<uint16_t>(inverted_age)};
-    plain_indices[plain_count] = other_indices[other_count] = pair;
-    const uint64_t bits = std::bit_cast<uint64_t>(std::abs(sum)) & (is_other - 1);
-    largest = bits > largest_bits ? plain_count : largest;
+    *plain_pair = {sum, items[pair], RowSums::GetInvertedAge(counts)};
+    other_indices[other_count] = pair;
+    // The lowest bit makes a plain pair whose sum is 0 exceed the other pairs.
+    const uint64_t bits = (std::bit_cast<uint64_t>(sum) << 1 | 1) & (is_other - 1);
+    largest = bits > largest_bits ? pair : largest;
     largest_bits = std::max(largest_bits, bits);
-    plain_count += 1 - is_other;
+    plain_pair += 1 - is_other;
     other_count += is_other;
   }
-  if (plain_count > 0) {
-    other_indices[other_count++] = plain_indices[largest];
-    plain_pairs[largest] = plain_pairs[--plain_count];
+  if (plain_pair != plain_pairs) {
+    const size_t earlier_other_count = std::ranges::count_if(
+        std::span(other_indices, other_count), [&](uint32_t pair) { return pair < largest; });
+    plain_pairs[largest - earlier_other_count] = *--plain_pair;
+    other_indices[other_count++] = largest;
   }
   LoggedRow* output = other_rows.Reserve(row_count + 1);
   for (const uint32_t pair : std::span(other_indices, other_count))
-    AppendPairRows(pairs, pair, output);
+    AppendSummedPairRows(pairs, pair, output);
   if (first.counts >= RowSums::kNewestRow) *output++ = {0, 0, kNewestSeries};
   other_rows.Commit(output);
-  return {plain_series_, {plain_pairs, plain_count}};
+  return {plain_series_, {plain_pairs, plain_pair}};
 }
 
 }  // namespace dsgd::shuffle

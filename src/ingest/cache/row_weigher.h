@@ -49,6 +49,12 @@ class RecordedRowWeigher {
     static constexpr uint64_t kEarlierRow = uint64_t{1} << 32;  // It is not of kLatestRow.
     static constexpr uint64_t kNewestRow = uint64_t{1} << 48;
 
+    // Returns the complement of the Term of the rows in plain_series_.
+    static uint16_t GetInvertedAge(uint64_t counts) {
+      return (static_cast<uint16_t>(counts) != 0 ? 1 : 0) |
+             (static_cast<uint16_t>(counts / kEarlierRow) != 0 ? 2 : 0);
+    }
+
     double value = 0;
     uint64_t counts = 0;
   };
@@ -57,8 +63,12 @@ class RecordedRowWeigher {
   // Returns nothing for a neutral rating.
   std::optional<RowClass> ClassifyRow(const PairRows& pairs, size_t row) const;
   RowSums GetRowSums(const std::optional<RowClass>& row_class, float value) const;
-  // Returns whether one of the pair's rows is of PairRules::newest_since.
+  // Both return whether one of the rows is of PairRules::newest_since.
+  bool AppendRow(const PairRows& pairs, uint32_t item, size_t row, LoggedRow*& output) const;
   bool AppendPairRows(const PairRows& pairs, size_t pair, LoggedRow*& output) const;
+  // It appends the sum of the pair's rows in plain_series_ instead of those. It needs exact
+  // prefix_sums_.
+  void AppendSummedPairRows(const PairRows& pairs, size_t pair, LoggedRow*& output) const;
   // Sets prefix_sums_, and returns whether all its values are exact.
   bool ComputePrefixSums(const PairRows& pairs);
 
@@ -72,7 +82,6 @@ class RecordedRowWeigher {
 
   GuardedVector<RowSums> prefix_sums_;  // By row, of all earlier ones.
   GuardedVector<PlainPair> plain_pairs_;
-  GuardedVector<uint32_t> plain_indices_;  // Like plain_pairs_, in the PairRows.
   GuardedVector<uint32_t> other_indices_;
 };
 

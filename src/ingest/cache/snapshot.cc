@@ -1,6 +1,7 @@
 #include "ingest/cache/snapshot.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <cstring>
@@ -39,19 +40,25 @@ size_t DecodeTags(std::string_view tags, std::span<const uint16_t> partitions, P
   uint16_t* const output = pairs.partitions.data();
   uint32_t* end = pairs.offsets.data() + 1;
   uint32_t row_count = 0;
-  Tag tag = 0;
-  for (size_t offset = 0; offset < tags.size(); offset += sizeof(Tag)) {
-    std::memcpy(&tag, &tags[offset], sizeof(Tag));
-    if (tag / 2U >= partitions.size()) [[unlikely]] {
-      RequireValid(false, kSnapshotSubject, "partition");
-    }
-    const uint16_t partition = partitions[tag / 2];
+  const auto load_tag = [&](size_t row) {
+    Tag tag = 0;
+    std::memcpy(&tag, &tags[row * sizeof(Tag)], sizeof(Tag));
+    return tag;
+  };
+  const size_t tag_count = tags.size() / sizeof(Tag);
+  Tag max_tag = 0;
+  for (size_t row = 0; row < tag_count; ++row) max_tag = std::max(max_tag, load_tag(row));
+  RequireValid(tag_count > 0 && max_tag / 2U < partitions.size(), kSnapshotSubject, "partition");
+#pragma GCC unroll 4
+  for (size_t row = 0; row < tag_count; ++row) {
+    const size_t tag = load_tag(row);
+    const uint32_t partition = partitions[tag / 2];
     output[row_count] = partition;
-    row_count += partition != BlockReader::kDroppedPartition ? 1 : 0;
+    row_count += partition < BlockReader::kDroppedPartition ? 1 : 0;
     *end = row_count;
     end += tag % 2;
   }
-  RequireValid(tag % 2 != 0, kSnapshotSubject, "last tag");
+  RequireValid(load_tag(tag_count - 1) % 2 != 0, kSnapshotSubject, "last tag");
   return end - (pairs.offsets.data() + 1);
 }
 
@@ -86,10 +93,13 @@ template <typename Tag>
 char* WriteTags(const PairRows& pairs, char* output) {
   const uint16_t* const partitions = pairs.partitions.data();
   const size_t row_count = pairs.GetRowCount();
-  for (size_t row = 0; row < row_count; ++row) {
-    const auto tag = static_cast<Tag>(partitions[row] * 2);
-    std::memcpy(output + row * sizeof(Tag), &tag, sizeof(Tag));
+  static_assert(PairRows::kRowsPerVector * sizeof(Tag) <= kPaddingBytes);
+  for (size_t row = 0; row < row_count; row += PairRows::kRowsPerVector) {
+    std::array<Tag, PairRows::kRowsPerVector> tags;
+    for (size_t index = 0; index < tags.size(); ++index) tags[index] = partitions[row + index] * 2;
+    std::memcpy(output + row * sizeof(Tag), tags.data(), sizeof(tags));
   }
+#pragma GCC unroll 2
   for (const uint32_t end : std::span(pairs.offsets).subspan(1, pairs.pair_count))
     output[(end - 1) * sizeof(Tag)] |= 1;
   return output + row_count * sizeof(Tag);
@@ -204,16 +214,16 @@ void BlockWriter::AddRecord(const IdView& user, uint64_t hash, const PairRows& p
   char* output = bytes_.Reserve(record_bytes);
   WriteCountedId(output, user, pair_bytes);
   WriteInteger(output, pairs.GetRowCount() << 16 | pairs.pair_count, sizeof(uint32_t));
-  const uint64_t* const item_words = items_.GetWords().data();
-  for (const uint32_t item : std::span(pairs.items).first(pairs.pair_count)) {
-    WriteInteger(output, item, item_bytes);
-    __builtin_prefetch(&item_words[item / 128], 1);
+  const std::span items = std::span(pairs.items).first(pairs.pair_count);
+  if (item_bytes == sizeof(uint32_t)) {
+    std::memcpy(output, items.data(), items.size_bytes());
+    output += items.size_bytes();
+  } else {
+    for (const uint32_t item : items) WriteInteger(output, item, item_bytes);
   }
   output = format_.tag_bytes == 1 ? WriteTags<uint8_t>(pairs, output)
                                   : WriteTags<uint16_t>(pairs, output);
   bytes_.Commit(format_.has_details ? WriteDetails(pairs, output) : output);
-  for (const uint32_t item : std::span(pairs.items).first(pairs.pair_count))
-    items_.Insert(item / 2);
 }
 
 // A full block has whole huge pages, which it can take from the blocks that have been read. A
@@ -246,6 +256,13 @@ bool BlockReader::ReadRecord() {
                "user");
   user_ = user;
   pairs_ = reader_.ReadBytes(byte_count);
+  // The hardware prefetches too little while the thread works on each record in between.
+  constexpr size_t kPrefetchDistance = 1024;
+  const std::string_view later = reader_.GetRemainingBytes();
+  const size_t end = std::min(later.size(), kPrefetchDistance + 64);
+  for (size_t offset = kPrefetchDistance - std::min(kPrefetchDistance, pairs_.size() + 64);
+       offset < end; offset += 64)
+    __builtin_prefetch(&later[offset]);
   return true;
 }
 

@@ -64,15 +64,12 @@ Buffer EncodeItemSet(const ItemSet& items);
 class BlockWriter {
  public:
   // `format` must outlive it.
-  explicit BlockWriter(const RowFormat& format)
-      : format_(format), items_(format.item_index_limit) {}
+  explicit BlockWriter(const RowFormat& format) : format_(format) {}
 
   // The users ascend, and one may be added repeatedly. `pairs` has the details of the format, and
   // from 1 to 2 * kRowsPerRecord rows.
   void AddRecord(const IdView& user, uint64_t hash, const PairRows& pairs);
   std::vector<Buffer> Finish();
-  // Of all records.
-  const ItemSet& GetItems() const { return items_; }
 
  private:
   size_t CountDetailBytes(const PairRows& pairs) const;
@@ -80,7 +77,6 @@ class BlockWriter {
   void EndBlock(size_t block_bytes);
 
   const RowFormat& format_;
-  ItemSet items_;
   ByteWriter bytes_;
   HashRange users_;
   std::vector<Buffer> blocks_;

@@ -1,6 +1,7 @@
 #include "ingest/cache/snapshot_merger.h"
 
 #include <algorithm>
+#include <compare>
 #include <map>
 #include <string>
 #include <string_view>
@@ -17,8 +18,7 @@ class UserMerger {
  public:
   // `writer` may be null. It, `received_items` and `row_checksum` must outlive this object.
   UserMerger(RecordedRowWeigher weigher, const RowFormat& format, BlockWriter* writer,
-             const ItemMap& received_items, const MergedRowChecksum& row_checksum,
-             Objective objective)
+             const ItemMap& received_items, MergedRowChecksum& row_checksum, Objective objective)
       : weigher_(std::move(weigher)),
         writer_(writer),
         received_items_(received_items),
@@ -34,7 +34,7 @@ class UserMerger {
     logged_.Clear();
     compacted_count_ = 0;
   }
-  const std::pair<uint64_t, IdView>& GetUser() const { return user_; }
+  const IdView& GetUser() const { return user_.second; }
   // Of all users that are not excluded.
   uint32_t GetKeptChecksum() const { return kept_checksum_; }
 
@@ -83,7 +83,7 @@ class UserMerger {
       row_checksum_.AddPartitionChecksums(user_.first, pairs_, dropped_checksums_);
       pairs_.pair_count = 0;
     }
-    kept_checksum_ += row_checksum_.ComputeChecksum(user_.first, pairs_, checksum_scratch_);
+    kept_checksum_ += row_checksum_.AddRecord(user_.first, pairs_, checksum_scratch_);
     if (writer_ != nullptr && pairs_.pair_count > 0)
       writer_->AddRecord(user_.second, user_.first, pairs_);
   }
@@ -110,7 +110,7 @@ class UserMerger {
   RecordedRowWeigher weigher_;
   BlockWriter* const writer_;
   const ItemMap& received_items_;
-  const MergedRowChecksum& row_checksum_;
+  MergedRowChecksum& row_checksum_;
   const bool sums_values_;
   PairMerger merger_;
   RowInserter inserter_;
@@ -125,6 +125,22 @@ class UserMerger {
   uint32_t kept_checksum_ = 0;
   RowScratch<uint32_t> checksum_scratch_;
 };
+
+// Advances the dependent loads of the next few `users`, whose payloads are their indices.
+void PrefetchUsers(std::span<const HashedId> users, const PairStore::StripeRows& rows) {
+  const auto get_user = [&](size_t distance) -> const HashedId& {
+    return users[std::min(distance, users.size() - 1)];
+  };
+  const HashedId& last = get_user(3);
+  rows.recorded.PrefetchUserOffset(last.payload);
+  __builtin_prefetch(&rows.logged.offsets[last.payload]);
+  if (const std::string_view text = last.GetId().text; !text.empty()) {
+    __builtin_prefetch(&text.front());
+    __builtin_prefetch(&text.back());
+  }
+  rows.recorded.PrefetchUserRuns(get_user(2).payload);
+  rows.recorded.PrefetchUserRows(get_user(1).payload);
+}
 
 }  // namespace
 
@@ -148,7 +164,11 @@ class SnapshotMerger::CachedUsers {
     return false;
   }
 
-  std::pair<uint64_t, IdView> GetUser() const { return {hash_, reader_->GetUser()}; }
+  uint64_t GetHash() const { return hash_; }
+  const IdView& GetUser() const { return reader_->GetUser(); }
+  std::strong_ordering CompareUser(uint64_t hash, const IdView& id) const {
+    return hash_ != hash ? hash_ <=> hash : GetUser() <=> id;
+  }
 
   void DecodePairs(PairRows& pairs) const {
     const Source& source = *blocks_[index_].source;
@@ -202,7 +222,6 @@ SnapshotMerger::SnapshotMerger(PartitionCache& cache, SnapshotsBySource snapshot
   next_format_.emplace(next_header_);
   weigher_.emplace(plan, next_header_, facts.pair_rules, context.spec.options);
   row_checksum_.emplace(next_header_, item_table.GetBase(), context.executor);
-  used_items_ = ItemSet(item_table.GetIndexLimit());
 }
 
 void SnapshotMerger::AddSource(uint32_t index, const CachePlan& plan, Snapshot& snapshot) {
@@ -238,7 +257,7 @@ void SnapshotMerger::AddSource(uint32_t index, const CachePlan& plan, Snapshot& 
 RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const GroupRules& rules) {
   const uint64_t hash_key = context_.GetKey(Side::kUsers);
   const PairStore::StripeRows received = store.TakeRows(index);
-  const std::vector<uint32_t> order = SortIds(received.users, hash_key);
+  const std::vector<HashedId> order = SortHashedIds(received.users, hash_key);
   CachedUsers cached(std::move(blocks_[index]),
                      HashRange::OfStripes(layout_.first_stripe + index, 1, layout_.grid.size),
                      hash_key);
@@ -251,28 +270,27 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
       BuildRatingGroup(item_table_, objective, rules, [&](const UserConsumer& add_user) {
         bool has_cached_user = cached.ReadRecord();
         for (size_t position = 0; position < order.size() || has_cached_user;) {
-          std::optional<std::pair<uint64_t, IdView>> user;
-          if (position < order.size()) {
-            const IdView id = received.users[order[position]];
-            user = {id.ComputeHash(hash_key), id};
-          }
-          const bool is_received = user && (!has_cached_user || *user <= cached.GetUser());
-          const auto [hash, id] = is_received ? *user : cached.GetUser();
+          const bool is_received =
+              position < order.size() &&
+              (!has_cached_user ||
+               cached.CompareUser(order[position].hash, order[position].GetId()) >= 0);
+          const uint64_t hash = is_received ? order[position].hash : cached.GetHash();
+          const IdView id = is_received ? order[position].GetId() : cached.GetUser();
           const bool is_excluded = rules.excluded_users->Contains(id);
           merger.StartUser(hash, id, is_excluded);
-          for (; has_cached_user && cached.GetUser() == merger.GetUser();
+          for (; has_cached_user && cached.CompareUser(hash, merger.GetUser()) == 0;
                has_cached_user = cached.ReadRecord())
             cached.DecodePairs(merger.StartRecord());
           if (is_received) {
-            const uint32_t number = order[position++];
-            if (position < order.size()) received.recorded.PrefetchUserRows(order[position]);
+            const uint32_t number = order[position++].payload;
+            PrefetchUsers(std::span(order).subspan(position - 1), received);
             merger.AddLoggedRows(received.logged.GetRows(number));
             for (const uint32_t run : received.recorded.GetUserRuns(number))
               received.recorded.AppendRunRows(run, store.GetTimeOrigins(),
                                               merger.GetReceivedRows());
           }
           if (is_excluded) {
-            dropped_users_.AddUser(rules.excluded_users->ComputeKey(merger.GetUser().second),
+            dropped_users_.AddUser(rules.excluded_users->ComputeKey(merger.GetUser()),
                                    merger.DropUser());
           } else {
             merger.FinishUser(add_user);
@@ -280,10 +298,7 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
         }
       });
   kept_checksum_ += merger.GetKeptChecksum();
-  if (!writer) return group;
-  cache_.KeepBlocks(writer->Finish());
-  const std::lock_guard lock(items_mutex_);
-  used_items_.InsertAll(writer->GetItems());
+  if (writer) cache_.KeepBlocks(writer->Finish());
   return group;
 }
 
@@ -294,7 +309,9 @@ void SnapshotMerger::FinishSnapshot() {
   context_.AddTotals(totals);
   std::vector<Buffer> chunks = item_table_.GetBase().GetChunks();
   std::erase_if(chunks, std::mem_fn(&Buffer::empty));
-  cache_.KeepDictionary({next_header_, EncodeItemSet(used_items_), std::move(chunks)});
+  cache_.KeepDictionary({next_header_,
+                         EncodeItemSet(row_checksum_->ListUsedItems(context_.executor)),
+                         std::move(chunks)});
 }
 
 }  // namespace dsgd::shuffle

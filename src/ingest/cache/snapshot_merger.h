@@ -5,7 +5,6 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
-#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -61,8 +60,6 @@ class SnapshotMerger {
   std::optional<MergedRowChecksum> row_checksum_;
   std::atomic<uint32_t> kept_checksum_ = 0;  // Without the excluded users.
   ItemMap received_items_;
-  std::mutex items_mutex_;
-  ItemSet used_items_;
   DroppedUsers dropped_users_;
 };
 

@@ -142,6 +142,11 @@ class ByteReader {
     return {position_, end_};
   }
 
+  // For short records, whose lengths make each load wait for the previous one.
+  void Prefetch() const {
+    __builtin_prefetch(position_ + std::min<ptrdiff_t>(end_ - position_, 1024));
+  }
+
   uint32_t ReadTag() {
     RequireBytes(1);
     return static_cast<uint8_t>(*position_++);

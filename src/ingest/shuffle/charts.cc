@@ -90,18 +90,23 @@ void MergeChart(const Chart& added, Chart& sum) {
 
 void SendChartScores(const RatingGroup& users, const SharedIdTable& item_table,
                      const ChartSpec& spec, const Outbox& outbox) {
-  const std::vector<uint64_t> keys = ListChartPairs(users, item_table, spec);
+  std::vector<uint64_t> keys = ListChartPairs(users, item_table, spec);
+  std::vector<uint64_t> scores;
+  for (uint64_t previous = UINT64_MAX; const uint64_t key : keys) {
+    if (std::exchange(previous, key >> 1) != key >> 1) {
+      keys[scores.size()] = key >> 1;
+      scores.push_back(0);
+    }
+    scores.back() += GetChartScore(key % 2 != 0);
+  }
+  keys.resize(scores.size());
   const uint64_t hash_key = GetHashKey(spec.seed, Side::kItems);
   std::vector<ByteWriter> buckets(spec.grid.size);
-  uint64_t score = 0;
-  const auto add_pair = [&](size_t index, const IdView& id) {
-    const uint64_t key = keys[index];
-    score += GetChartScore(key % 2 != 0);
-    if (index + 1 < keys.size() && keys[index + 1] >> 1 == key >> 1) return;
+  const auto write_score = [&](size_t index, const IdView& id) {
     buckets[ReduceToRange(id.ComputeHash(hash_key), spec.grid.size)].AppendCountedId(
-        id, std::exchange(score, 0) << kGroupBits | key >> 33);
+        id, scores[index] << kGroupBits | keys[index] >> 32);
   };
-  item_table.VisitIds(keys, add_pair, [](uint64_t key) { return static_cast<uint32_t>(key >> 1); });
+  item_table.VisitIds(keys, write_score, [](uint64_t key) { return static_cast<uint32_t>(key); });
   SendStripeStreams(spec.grid, buckets, outbox);
 }
 

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <bitset>
+#include <bit>
 #include <iterator>
 #include <utility>
 
@@ -35,31 +35,53 @@ std::span<ItemValue> AddPairs(UserRatings& ratings, uint32_t user, std::span<con
 // Finds the few pairs of one user that the held-out rows change.
 class ChangedPairs {
  public:
-  // It reorders `pairs`.
-  explicit ChangedPairs(std::span<ItemValue> pairs) : pairs_(pairs) {
-    std::ranges::sort(pairs, {}, &ItemValue::item);
-    for (const ItemValue pair : pairs) filter_[GetFilterBit(pair.item)] = true;
+  // `pairs` must outlive the next calls.
+  void SetPairs(std::span<const ItemValue> pairs) {
+    // A low load avoids mispredicted probes, as long as the table fits in the cache.
+    constexpr size_t kMaxSparseSlotCount = 1 << 12;
+    for (const uint32_t position : positions_) slots_[position] = 0;
+    positions_.clear();
+    pairs_ = pairs;
+    const size_t slot_count = std::bit_ceil(std::max(4 * pairs.size(), kMaxSparseSlotCount));
+    if (slots_.size() < slot_count) slots_.resize(slot_count);
+    shift_ = 64 - std::countr_zero(slot_count);
+    for (uint32_t number = 0; const ItemValue pair : pairs)
+      slots_[positions_.emplace_back(FindSlot(pair.item))] = ++number;
   }
 
   const ItemValue* Find(uint32_t item) const {
-    if (!filter_[GetFilterBit(item)]) return nullptr;
-    const auto pair = std::ranges::lower_bound(pairs_, item, {}, &ItemValue::item);
-    return pair != pairs_.end() && pair->item == item ? &*pair : nullptr;
+    const uint32_t number = slots_[FindSlot(item)];
+    return number == 0 ? nullptr : &pairs_[number - 1];
   }
 
-  void UpdateValues(std::span<ItemValue> pairs) const {
+  void UpdateValues(std::span<ItemValue> pairs) {
     if (pairs_.empty()) return;
+    if (candidates_.size() < pairs.size()) candidates_.resize(pairs.size());
+    ItemValue** candidate = candidates_.data();
+    const uint32_t* const slots = slots_.data();
     for (ItemValue& pair : pairs) {
-      if (const ItemValue* changed = Find(pair.item)) pair = *changed;
+      *candidate = &pair;
+      candidate += slots[GetHomeSlot(pair.item)] != 0 ? 1 : 0;
+    }
+    for (ItemValue* pair : std::span(candidates_.data(), candidate)) {
+      if (const ItemValue* changed = Find(pair->item)) *pair = *changed;
     }
   }
 
  private:
-  static constexpr int kFilterBits = 11;
-  static size_t GetFilterBit(uint32_t item) { return item * 0x9e3779b1U >> (32 - kFilterBits); }
+  size_t GetHomeSlot(uint32_t item) const { return item * 0x9e3779b97f4a7c15 >> shift_; }
+  size_t FindSlot(uint32_t item) const {
+    size_t position = GetHomeSlot(item);
+    while (slots_[position] != 0 && pairs_[slots_[position] - 1].item != item)
+      position = (position + 1) & (UINT64_MAX >> shift_);
+    return position;
+  }
 
   std::span<const ItemValue> pairs_;
-  std::bitset<1 << kFilterBits> filter_;
+  int shift_ = 0;
+  std::vector<uint32_t> slots_;      // 0 if free, and otherwise 1 plus an index in pairs_.
+  std::vector<uint32_t> positions_;  // Of the other slots.
+  std::vector<ItemValue*> candidates_;
 };
 
 }  // namespace
@@ -103,6 +125,7 @@ void HoldOutComparedPairs(const HoldoutSample& sample, const SharedIdTable& item
   UserRatings refit;
   Pairs compared;
   Pairs unchanged;
+  ChangedPairs changes;
   for (const uint32_t user : group.active_users) {
     compared.clear();
     unchanged.clear();
@@ -124,7 +147,7 @@ void HoldOutComparedPairs(const HoldoutSample& sample, const SharedIdTable& item
           removed_count += is_compared ? 1 : 0;
           return is_compared;
         });
-        const ChangedPairs changes(group.refit.GetRatings(user));
+        changes.SetPairs(group.refit.GetRatings(user));
         changes.UpdateValues(compared);
         std::ranges::copy_if(compared, std::back_inserter(unchanged),
                              [&](ItemValue pair) { return changes.Find(pair.item) == nullptr; });
@@ -143,16 +166,17 @@ void TrainUnsampledPairs(const HoldoutSample& sample, const std::vector<bool>& i
   UserRatings training;
   UserRatings refit;
   Pairs new_item_pairs;
+  ChangedPairs changes;
   const auto has_new_item = [&](ItemValue pair) { return is_new_item[pair.item]; };
   for (const uint32_t user : group.active_users) {
     const std::span<const ItemValue> earlier = group.training.GetRatings(user);
     const std::span<const ItemValue> added = group.added.GetRatings(user);
-    const ChangedPairs changes(group.refit.GetRatings(user));
+    changes.SetPairs(group.refit.GetRatings(user));
     const size_t group_index =
         std::min<size_t>(group.traits[user].group, sample.max_group_hashes.size() - 1);
     const bool is_held_out =
-        !earlier.empty() && !std::ranges::all_of(added, has_new_item) &&
-        ComputeSampleHash(group.users[user]) <= sample.max_group_hashes[group_index];
+        ComputeSampleHash(group.users[user]) <= sample.max_group_hashes[group_index] &&
+        !earlier.empty() && !std::ranges::all_of(added, has_new_item);
     changes.UpdateValues(
         AddPairs(is_held_out ? refit : training, user, earlier, added).first(earlier.size()));
     if (is_held_out) {

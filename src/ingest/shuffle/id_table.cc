@@ -74,4 +74,13 @@ std::vector<uint32_t> SortIds(const IdColumn& ids, uint64_t hash_key) {
   return order;
 }
 
+std::vector<HashedId> SortHashedIds(const IdColumn& ids, uint64_t hash_key) {
+  std::vector<HashedId> sorted;
+  sorted.reserve(ids.size());
+  for (const uint32_t index : SortIds(ids, hash_key))
+    sorted.push_back(HashedId::Create(ids[index], 0, index));
+  for (HashedId& id : sorted) id.hash = id.GetId().ComputeHash(hash_key);
+  return sorted;
+}
+
 }  // namespace dsgd::shuffle

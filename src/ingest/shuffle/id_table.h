@@ -92,5 +92,7 @@ IdTable IndexIds(const IdColumn& ids, uint64_t hash_key);
 
 // Returns the indices of `ids` in ascending (hash, id) order.
 std::vector<uint32_t> SortIds(const IdColumn& ids, uint64_t hash_key);
+// The same, with each index as the payload of its id.
+std::vector<HashedId> SortHashedIds(const IdColumn& ids, uint64_t hash_key);
 
 }  // namespace dsgd::shuffle

@@ -26,6 +26,16 @@ constexpr uint32_t kHundredthsCode = 30;  // An int16 follows.
 constexpr uint32_t kFloatCode = 31;
 constexpr int32_t kHundredthsPerCode = 50;
 
+// While the items have a shape, the low bits of a row's first byte select its form:
+//     1: that byte starts a packed id, whose value is 1.
+//    00: the row repeats the one of its run whose distance, less 1, is in the other bits.
+//   010: the byte is a tag with kTextRowCode in place of kTextIdCode.
+//   110: the byte is kTaggedRowCode, and a row with a tag follows.
+constexpr uint32_t kTextRowCode = 2;
+constexpr uint32_t kTaggedRowCode = 6;
+constexpr int kDistanceShift = 2;
+constexpr size_t kMaxRepeatDistance = 64;
+
 float ConvertHundredths(int32_t hundredths) { return static_cast<float>(hundredths) / 100; }
 size_t GetValueBytes(uint32_t code) {
   return size_t{2} * (std::max(code, kHundredthsCode - 1) - (kHundredthsCode - 1));
@@ -117,6 +127,25 @@ void ReadTimes(ByteReader& reader, size_t row_count, RowTime& previous, RowBatch
   return {IdKind::kText, 0, shape.Unpack(reader, std::exchange(text, text + shape.GetTextBytes()))};
 }
 
+// Reads the row at `index` of a run's `rows`, without its hash.
+[[gnu::always_inline]] inline HashedId ReadRow(ByteReader& reader, std::span<const HashedId> rows,
+                                               size_t index, const IdShape& shape, char*& text) {
+  uint32_t tag = 0;
+  if (shape.GetTextBytes() == 0) {
+    tag = reader.ReadTag();
+  } else if (ByteReader(reader).ReadTag() % 2 != 0) {
+    return HashedId::Create(ReadShapedId(reader, kTextIdCode, shape, text), 0,
+                            std::bit_cast<uint32_t>(1.F));
+  } else if (tag = reader.ReadTag(); tag % (1 << kDistanceShift) == 0) {
+    RequireValid(tag >> kDistanceShift < index, kIngestSubject, "distance of a repeated row");
+    return rows[index - 1 - (tag >> kDistanceShift)];
+  } else {
+    tag = (tag & kIdCodeMask) == kTextRowCode ? tag | kTextIdCode : reader.ReadTag();
+  }
+  const IdView item = ReadShapedId(reader, tag & kIdCodeMask, shape, text);
+  return HashedId::Create(item, 0, std::bit_cast<uint32_t>(ReadValue(reader, tag >> kIdCodeBits)));
+}
+
 }  // namespace
 
 // Ids of another length take over once they have been the majority for a while.
@@ -139,6 +168,24 @@ RecordWriter::RecordWriter(const Grid& grid, const Outbox& outbox)
       flush_bytes_(std::max(kMinFlushBytes, grid.segment_count * kMinMeanPieceBytes)) {
   for (uint32_t segment = 0; segment < grid.segment_count; ++segment)
     segments_.resize(grid.GetFirstStripe(segment + 1), segment);
+}
+
+[[gnu::always_inline]] inline size_t RecordWriter::FindRepeatedRow(std::span<const HashedId> rows,
+                                                                   size_t index) {
+  const std::string_view text = rows[index].GetId().text;
+  if (text.size() < sizeof(uint32_t)) return 0;
+  uint32_t fingerprint = 0;
+  std::memcpy(&fingerprint, text.end() - sizeof(fingerprint), sizeof(fingerprint));
+  fingerprint *= 0x9e3779b1U;
+  const RecentRow recent =
+      std::exchange(recent_rows_[uint64_t{fingerprint} * recent_rows_.size() >> 32],
+                    {fingerprint, static_cast<uint32_t>(index)});
+  const size_t distance = index - recent.index;
+  return recent.fingerprint == fingerprint && distance - 1 < kMaxRepeatDistance &&
+                 rows[recent.index].payload == rows[index].payload &&
+                 AreEqualTexts(rows[recent.index].GetId().text, text)
+             ? distance
+             : 0;
 }
 
 char* RecordWriter::TryWriteIds(const RowRun& run, std::span<const HashedId> rows, bool is_packed,
@@ -166,11 +213,27 @@ char* RecordWriter::TryWriteIds(const RowRun& run, std::span<const HashedId> row
                                count_code << kRowCountShift);
   if (has_value_kind) WriteInteger(output, run.user.payload, kValueKindBits / 8);
   if (is_packed) return WritePackedRows(rows, output);
-  for (const HashedId& row : rows) {
+  const bool has_shape = items_.shape.GetTextBytes() > 0;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const HashedId& row = rows[index];
+    const bool is_text_row = has_shape && row.kind == IdKind::kText;
+    if (is_text_row) {
+      if (const size_t distance = FindRepeatedRow(rows, index); distance > 0) {
+        WriteInteger(output, (distance - 1) << kDistanceShift, 1);
+        continue;
+      }
+      if (GetRowValue(row) == 1 && items_.shape.Pack(row.GetId().text, output)) {
+        ++items_.lead;
+        continue;
+      }
+    } else if (has_shape) {
+      WriteInteger(output, kTaggedRowCode, 1);
+    }
     char* const row_tag = output++;
     const uint32_t id_code = write_id(row, items_);
     if (id_code == kAdapted) return nullptr;
-    *row_tag = static_cast<char>(id_code | WriteValue(output, GetRowValue(row)) << kIdCodeBits);
+    *row_tag = static_cast<char>((is_text_row ? kTextRowCode : id_code) |
+                                 WriteValue(output, GetRowValue(row)) << kIdCodeBits);
   }
   return output;
 }
@@ -271,12 +334,8 @@ void RecordReader::ReadRecord(ByteReader& piece_reader, PieceState& state) {
     piece_reader = reader;
     ReadPackedRows(piece_reader, keys_.item, rows);
   } else {
-    for (HashedId& row : rows) {
-      const uint32_t row_tag = reader.ReadTag();
-      const IdView item = ReadShapedId(reader, row_tag & kIdCodeMask, state.items, text);
-      row = HashedId::Create(item, 0,
-                             std::bit_cast<uint32_t>(ReadValue(reader, row_tag >> kIdCodeBits)));
-    }
+    for (size_t index = 0; index < rows.size(); ++index)
+      rows[index] = ReadRow(reader, rows, index, state.items, text);
     // A load of text that was just unpacked would wait for both of its overlapping stores.
     for (HashedId& row : rows) row.hash = row.GetId().ComputeHash(keys_.item);
     piece_reader = reader;

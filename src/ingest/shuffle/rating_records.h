@@ -5,10 +5,12 @@
 // rows. A row is a tag byte, the item, and the value in 0, 2 or 4 bytes. The tag may instead
 // announce packed rows (packed_rows.h). A run with HasRecordedTimes ends with a code and the
 // differences of its times. A text id is packed by its side's IdShape, or follows twice its length.
+// While the items have a shape, most rows need no tag (kTextRowCode).
 // A setting is an empty run that is followed by the stripe and both shapes of the later runs.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <functional>
@@ -64,6 +66,10 @@ class RecordWriter {
     IdShape shape;
     int64_t lead = 0;  // Of the ids that the shape has matched over the others.
   };
+  struct RecentRow {
+    uint32_t fingerprint = 0;
+    uint32_t index = 0;  // In its run.
+  };
   struct Stream {
     ByteWriter bytes;
     // What the reader knows at the end of `bytes`.
@@ -75,6 +81,9 @@ class RecordWriter {
 
   void WriteRun(const RowRun& run, std::span<const HashedId> rows, std::span<const RowTime> times,
                 uint32_t stripe);
+  // Returns the distance to a recent row of `rows` that equals the one at `index`, or 0. Call it
+  // for the rows of a run in order.
+  size_t FindRepeatedRow(std::span<const HashedId> rows, size_t index);
   // Returns null if it has changed a shape instead.
   char* TryWriteIds(const RowRun& run, std::span<const HashedId> rows, bool is_packed,
                     bool has_value_kind, bool may_adapt, char* output);
@@ -86,6 +95,7 @@ class RecordWriter {
   ShapeLearner users_;
   ShapeLearner items_;
   uint32_t shape_version_ = 0;
+  std::array<RecentRow, 512> recent_rows_;  // By the high bits of their fingerprints.
   RowBatch run_rows_;
   size_t buffered_bytes_ = 0;
   size_t flush_bytes_;

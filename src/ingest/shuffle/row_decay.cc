@@ -93,6 +93,7 @@ EraScales::UserScale EraScales::ComputeRelativeScale(std::span<const PairSum> su
 }
 
 double EraScales::ComputeEndFactor(const UserScale& scale) const {
+  if (scale.age == 0) return end_scale_ / scale.scale;
   return std::ldexp(end_scale_ / scale.scale, -static_cast<int>(scale.age) * kHalfLivesPerEra);
 }
 

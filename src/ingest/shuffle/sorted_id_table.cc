@@ -23,6 +23,7 @@ struct ChunkReader {
 
   [[gnu::always_inline]] HashedId ReadId(uint32_t index_limit, uint64_t hash_key) {
     const auto [id, index] = records.ReadCountedId();
+    records.Prefetch();
     if (index >= index_limit || id.text.size() > kMaxIdBytes) [[unlikely]] {
       RequireValid(false, kChunkSubject, "index or id");
     }
@@ -102,16 +103,24 @@ SortedIdTable::SortedIdTable(std::vector<Buffer> chunks, uint32_t index_limit, u
     if (text_bytes > 0) has_text = true;
   });
   has_text_ = has_text;
-  RequireValid(std::is_sorted(hash_prefixes_.data(), hash_prefixes_.data() + offsets.back()),
-               kChunkSubject, "order");
+  RunParallelFor(executor, chunks_.size(), [&](size_t number) {
+    const uint32_t* const prefixes = hash_prefixes_.data();
+    RequireValid(std::is_sorted(prefixes + std::max<size_t>(offsets[number], 1) - 1,
+                                prefixes + offsets[number + 1]),
+                 kChunkSubject, "order");
+  });
 }
 
 Array<uint32_t> SortedIdTable::ListHashPrefixes(Executor& executor) const {
-  auto prefixes = Array<uint32_t>::CreateZeroed(index_limit_);
+  constexpr size_t kPrefetchDistance = 48;
+  Array<uint32_t> prefixes(index_limit_);
+  FillInParallel(prefixes, 0U, executor);
   RunParallelFor(executor, kIdChunkCount, [&](size_t part) {
     const size_t end = order_.size() * (part + 1) / kIdChunkCount;
-    for (size_t position = order_.size() * part / kIdChunkCount; position < end; ++position)
-      prefixes[order_[position]] = hash_prefixes_[position];
+    for (size_t position = order_.size() * part / kIdChunkCount; position < end; ++position) {
+      __builtin_prefetch(&prefixes[order_[std::min(position + kPrefetchDistance, end - 1)]], 1);
+      prefixes[order_[position]] = hash_prefixes_[position] & ~1U;
+    }
   });
   return prefixes;
 }

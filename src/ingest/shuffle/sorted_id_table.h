@@ -66,7 +66,7 @@ class SortedIdTable {
   const uint32_t* FindLowerBound(const HashedId& id) const;
   // Returns the indices of the ids whose hashes ReduceToRange maps to `bucket`, in order.
   std::span<const uint32_t> GetBucket(uint32_t bucket, uint32_t bucket_count) const;
-  // Returns the upper 32 bits of each id's hash by index, and 0 for an unused index.
+  // Returns the upper half of each id's hash, made even, by index, and 0 for an unused index.
   Array<uint32_t> ListHashPrefixes(Executor& executor) const;
 
  private:

@@ -16,7 +16,7 @@ struct SplitSizes {
   uint64_t max_chunk_count;
 };
 constexpr SplitSizes kPairSplitSizes = {1024, 16};
-constexpr SplitSizes kDaySplitSizes = {32, 1024};
+constexpr SplitSizes kDaySplitSizes = {32, 256};
 
 void AppendChunkSplits(const SyntheticSpec& spec, uint64_t chunk_count, const SplitSizes& sizes,
                        bool is_validation,

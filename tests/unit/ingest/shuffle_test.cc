@@ -323,6 +323,45 @@ std::string DrawText(std::string pattern, std::string_view alphabet, std::mt1993
   return pattern;
 }
 
+TEST(RecordTest, SendsARepeatedTextRowInOneByte) {
+  std::mt19937_64 random(1);
+  std::vector<std::string> items = {"7", "-7", "abc", "an item of another length"};
+  while (items.size() < 30)
+    items.push_back(DrawText("t***************", "0123456789abcdef", random));
+  const auto measure_run = [&](size_t row_count, const auto& draw_row) {
+    RowBatch written;
+    for (size_t row = 0; row < row_count; ++row) {
+      const auto [item, value] = draw_row(row);
+      written.AppendRow(IdView::FromText(items[item]), 0, value);
+    }
+    size_t byte_count = 0;
+    const Outbox outbox = [&](std::vector<Bundle> bundles) {
+      const Buffer piece = UnpackBundles({bundles[0].bytes}, 0, 1)[0][0];
+      byte_count = piece.size();
+      RecordReader reader(1, {}, [&](const RowBatch& batch) {
+        const auto get_row = [](const HashedId& row) {
+          return std::pair(row.GetId(), row.payload);
+        };
+        EXPECT_TRUE(std::ranges::equal(batch.rows, written.rows, {}, get_row, get_row));
+      });
+      reader.ReadPiece(piece.AsText());
+      reader.Flush();
+    };
+    RecordWriter writer({1, 1}, outbox);
+    writer.AppendRun({HashedId::Create({}, 0), 0, static_cast<uint16_t>(row_count), 0},
+                     written.rows);
+    writer.Flush();
+    return byte_count;
+  };
+  for (int count = 0; count < 20; ++count) {
+    measure_run(kMaxRunLength, [&](size_t) {
+      return std::pair(random() % items.size(), std::array{1.F, 1.F, 2.F, 0.001F}[random() % 4]);
+    });
+  }
+  const auto cycle_items = [](size_t row) { return std::pair(4 + row % 5, 1.F); };
+  EXPECT_EQ(measure_run(200, cycle_items), measure_run(100, cycle_items) + 100);
+}
+
 TEST(RecordTest, PacksUuidsPrefixedIdsAndSeconds) {
   constexpr std::string_view kDigits =
       "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
