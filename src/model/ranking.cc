@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/validation.h"
-#include "model/trends/item_trend.h"
+#include "model/sampled_users.h"
 #include "model/validation/top_items.h"
 
 namespace dsgd {
@@ -17,6 +17,9 @@ namespace {
 namespace schema = proto::model;
 
 constexpr std::string_view kRankingSubject = "ranking";
+
+// The groups add at most twice the uniform sample.
+static_assert(3 * kRankedUserCount <= 1 << ScoredPair::kSlotBits);
 
 uint64_t GetBits(ScoredPair pair) { return std::bit_cast<uint64_t>(pair); }
 
@@ -43,6 +46,35 @@ void AddItemCounts(std::string_view addend, std::string& sum) {
   });
 }
 
+struct CandidatePair {
+  uint32_t pair_index;
+  float score;  // With the trend.
+};
+
+// Calls visit(pair_index, rank) for the best kRecallCutoff pairs of each user and kind, in order.
+// It considers only the pairs for which is_included(pair_index) is true.
+void VisitBestPairs(std::span<const ScoredPair> pairs, double exponent, const auto& is_included,
+                    const auto& visit) {
+  const TrendScales scales(exponent);
+  std::vector<CandidatePair> group;
+  // The pairs of one user and kind are adjacent.
+  for (uint32_t index = 0; index < pairs.size(); ++index) {
+    const ScoredPair pair = pairs[index];
+    if (is_included(index) && std::isfinite(pair.score))
+      group.push_back({index, pair.score * scales.GetScale(pair.GetTrend())});
+    if (group.empty() || (index + 1 < pairs.size() && pairs[index + 1].slot == pair.slot &&
+                          pairs[index + 1].is_compared == pair.is_compared)) {
+      continue;
+    }
+    std::ranges::sort(group, {}, [](const CandidatePair& candidate) {
+      return std::pair(-candidate.score, candidate.pair_index);
+    });
+    for (size_t rank = 0; rank < std::min(group.size(), kRecallCutoff); ++rank)
+      visit(group[rank].pair_index, rank);
+    group.clear();
+  }
+}
+
 }  // namespace
 
 std::string EncodeScoredPairs(std::vector<ScoredPair> pairs) {
@@ -58,44 +90,25 @@ void MergeRankings(const schema::Statistics& addend, schema::Statistics& sum) {
   MergeTopItems(addend, sum);
 }
 
-std::vector<CandidatePair> ListCandidatePairs(const schema::SampledUsers& users,
-                                              int exponent_index) {
-  const Buffer buffer = Buffer::CopyFrom(users.scored_pairs());
-  const auto pairs = buffer.AsSpan<ScoredPair>();
-  const TrendScales scales(users.trend_exponents().at(exponent_index));
-  std::vector<CandidatePair> candidates;
-  std::vector<CandidatePair> group;
-  // The pairs of one user and kind are adjacent.
-  for (uint32_t index = 0; index < pairs.size(); ++index) {
-    const ScoredPair pair = pairs[index];
-    RequireValid(
-        pair.slot < users.user_count() && (index == 0 || pairs[index - 1].slot <= pair.slot),
-        kRankingSubject, "slot of a scored pair");
-    if (std::isfinite(pair.score))
-      group.push_back({pair.slot, index,
-                       pair.score * scales.GetScale(static_cast<TrendLevel>(pair.trend_level))});
-    if (index + 1 < pairs.size() && pairs[index + 1].slot == pair.slot &&
-        pairs[index + 1].is_compared == pair.is_compared) {
-      continue;
-    }
-    std::ranges::sort(group, {}, [](const CandidatePair& candidate) {
-      return std::pair(-candidate.score, candidate.pair_index);
-    });
-    for (uint32_t rank = 0; rank < std::min(group.size(), kRecallCutoff); ++rank)
-      candidates.emplace_back(group[rank]).preceding_pair_count = rank;
-    group.clear();
+Buffer ReadScoredPairs(const schema::SampledUsers& users) {
+  Buffer buffer = Buffer::CopyFrom(users.scored_pairs());
+  for (uint32_t min_slot = 0; const ScoredPair pair : buffer.AsSpan<ScoredPair>()) {
+    RequireValid(pair.slot >= min_slot && pair.slot < users.user_count(), kRankingSubject,
+                 "slot of a scored pair");
+    min_slot = pair.slot;
   }
-  return candidates;
+  return buffer;
 }
 
 void SetScoredPairs(const schema::Statistics& statistics, schema::SampledUsers& users) {
   users.set_scored_pairs(statistics.scored_pairs());
-  const Buffer buffer = Buffer::CopyFrom(users.scored_pairs());
+  const Buffer buffer = ReadScoredPairs(users);
   const auto pairs = buffer.AsSpan<ScoredPair>();
   std::vector<bool> is_candidate(pairs.size());
-  for (int index = 0; index < users.trend_exponents_size(); ++index) {
-    for (const CandidatePair& pair : ListCandidatePairs(users, index))
-      is_candidate[pair.pair_index] = true;
+  for (const double exponent : users.trend_exponents()) {
+    VisitBestPairs(
+        pairs, exponent, [](uint32_t) { return true; },
+        [&](uint32_t index, size_t) { is_candidate[index] = true; });
   }
   std::vector<uint32_t> counts(size_t{users.user_count()} * kRelevanceCount);
   std::vector<ScoredPair> candidates;
@@ -113,19 +126,24 @@ void SetScoredPairs(const schema::Statistics& statistics, schema::SampledUsers& 
 std::vector<RankingHits> ListHits(const schema::SampledUsers& users,
                                   const schema::Statistics& statistics, Relevance relevance,
                                   int exponent_index) {
-  const Buffer buffer = Buffer::CopyFrom(users.scored_pairs());
+  const Buffer buffer = ReadScoredPairs(users);
   const auto pairs = buffer.AsSpan<ScoredPair>();
   const std::string& counts = statistics.preceding_item_counts();
   const size_t exponent_count = users.trend_exponents_size();
   RequireValid(counts.size() == pairs.size() * exponent_count, kRankingSubject, "number of counts");
   std::vector<RankingHits> slots(users.user_count());
-  for (const CandidatePair& candidate : ListCandidatePairs(users, exponent_index)) {
-    const size_t position =
-        candidate.preceding_pair_count +
-        static_cast<uint8_t>(counts[candidate.pair_index * exponent_count + exponent_index]);
-    if (position < kRecallCutoff && IsRelevant(pairs[candidate.pair_index], relevance))
-      slots[candidate.slot].positions.push_back(position);
-  }
+  const auto get_count = [&](uint32_t index) -> size_t {
+    return static_cast<uint8_t>(counts[index * exponent_count + exponent_index]);
+  };
+  // The items that precede a pair also precede all later ones, so most pairs need no sorting.
+  VisitBestPairs(
+      pairs, users.trend_exponents().at(exponent_index),
+      [&](uint32_t index) { return get_count(index) < kRecallCutoff; },
+      [&](uint32_t index, size_t rank) {
+        const size_t position = rank + get_count(index);
+        if (position < kRecallCutoff && IsRelevant(pairs[index], relevance))
+          slots[pairs[index].slot].positions.push_back(position);
+      });
   for (int index = static_cast<int>(relevance); RankingHits& hits : slots)
     hits.relevant_count = users.relevant_counts().at(std::exchange(index, index + kRelevanceCount));
   return slots;

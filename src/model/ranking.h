@@ -10,6 +10,7 @@
 
 #include "model/dataset.h"
 #include "model/training.pb.h"
+#include "model/trends/item_trend.h"
 #include "scoring/metrics.h"
 
 namespace dsgd {
@@ -19,11 +20,18 @@ inline constexpr size_t kRecallCutoff = 20;  // No later position is determined.
 
 // Its bits, as an integer, ascend with the slot.
 struct ScoredPair {
+  static constexpr int kSlotBits = 17;
+
+  Trend GetTrend() const {
+    return {static_cast<int8_t>(trend_level), static_cast<uint8_t>(limit_level)};
+  }
+
   float score;  // Without the trend. It is not finite if the item is not ranked.
   int32_t trend_level : 8;
+  uint32_t limit_level : kLimitLevelBits;
   uint32_t is_new_item : 1;
   uint32_t is_compared : 1;  // See SampledPair.
-  uint32_t slot : 22;
+  uint32_t slot : kSlotBits;
 };
 
 // Returns the value of Statistics::scored_pairs.
@@ -32,20 +40,12 @@ std::string EncodeScoredPairs(std::vector<ScoredPair> pairs);
 // Merges the results of both passes.
 void MergeRankings(const proto::model::Statistics& addend, proto::model::Statistics& sum);
 
-// A pair that fewer than kRecallCutoff pairs of its user and kind precede.
-struct CandidatePair {
-  uint32_t slot;
-  uint32_t pair_index;  // In SampledUsers::scored_pairs.
-  float score;          // With the trend.
-  uint32_t preceding_pair_count;
-};
+// Returns the ScoredPair[] of `users`. Throws kCorruption.
+Buffer ReadScoredPairs(const proto::model::SampledUsers& users);
 
-// Returns the candidates for users.trend_exponents(exponent_index), by slot, kind and then rank.
-// Throws kCorruption.
-std::vector<CandidatePair> ListCandidatePairs(const proto::model::SampledUsers& users,
-                                              int exponent_index);
-
-// Sets the input of the second pass from the merged `statistics` of the first. Throws kCorruption.
+// Sets the input of the second pass from the merged `statistics` of the first. It keeps the pairs
+// that fewer than kRecallCutoff pairs of their user and kind precede at some exponent. Throws
+// kCorruption.
 void SetScoredPairs(const proto::model::Statistics& statistics, proto::model::SampledUsers& users);
 
 enum class Relevance : uint8_t { kAllItems, kNewItems, kComparedPairs };

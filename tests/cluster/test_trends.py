@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 from support.gate_jobs import GatedModel, create_genre_log, get_check, list_nightly_options
 from support.local_cluster import run_dsgd, run_dsgd_json
-from support.markets import format_day, list_night_options
+from support.markets import create_groups, format_day, list_night_options
 
 LAST_DAY = 11
 PLAYS = ["--objective=plays", "--rank=16", "--epochs=6"]
@@ -40,28 +40,29 @@ def train_model(log, output, *options):
     return status, pd.read_parquet(output / "items.parquet").set_index("id").sort_index()
 
 
-def compute_trends(rows, has_later_rows):
+def compute_scales(rows, has_later_rows, exponent):
     """Follows docs/model.md."""
     ages = LAST_DAY + 1 - rows.groupby(["item_id", "user_id"]).time.min().dt.day
     ages = ages[ages >= (0 if has_later_rows else 1)]
     weights = ages.map({0: 16, 1: 8} | dict.fromkeys(range(2, 8), 1)).fillna(0)
     items = weights.groupby("item_id").agg(["sum", "size"])
     ratios = (items["sum"] + weights.max()) / (items["size"] * weights.mean() + weights.max())
-    growths = (ratios**2 + 9) / 10
+    trends = (ratios**2 + 9) / 10
     # The typical count is that of the earlier pairs, each rounded down to 5 significant bits.
     fractions, octaves = np.frexp(ages[ages >= 1].groupby("item_id").size().to_numpy())
     counts = np.ldexp(np.floor(fractions * 32) / 32, octaves)
-    half_count = 4 * (counts**2).sum() / counts.sum()
-    return growths * (items["size"] + half_count) / (growths * items["size"] + half_count)
+    typical_count = (counts**2).sum() / counts.sum()
+    limits = 3.25 * np.minimum(1 + typical_count / items["size"], 2 ** (31 / 8))
+    return np.minimum(trends**exponent, limits)
 
 
 @pytest.mark.parametrize("options", [[], ["--refit"], ["--half-life=3d", "--grid-size=7"]], ids=str)
 def test_vectors_are_the_trained_ones_times_a_power_of_the_trend(log, tmp_path, options):
     plain = train_model(log, tmp_path / "plain", *NIGHT, *options, "--trend-exponent=0")[1]
     items = train_model(log, tmp_path / "scaled", *NIGHT, *options, "--trend-exponent=0.7")[1]
-    trends = compute_trends(pd.read_parquet(log), "--refit" in options)
-    assert trends.max() > 2 * trends.min()
-    assert np.abs(np.log2(items.trend_scale / trends**0.7)).max(skipna=False) < 0.7 / 32 + 1e-6
+    scales = compute_scales(pd.read_parquet(log), "--refit" in options, 0.7)
+    assert scales.max() > 2 * scales.min()
+    assert np.abs(np.log2(items.trend_scale / scales)).max(skipna=False) < 0.7 / 32 + 1e-6
     expected = np.stack(plain.features) * items.trend_scale.to_numpy()[:, None]
     np.testing.assert_allclose(np.stack(items.features), expected, rtol=1e-6)
     assert "trend_scale" not in plain
@@ -76,7 +77,7 @@ def test_the_chosen_exponent_ranks_the_next_day_better(log, tmp_path, options):
     status = train_model(log, tmp_path / "chosen", *NIGHT, *options)[0]
     plain = train_model(log, tmp_path / "plain", *NIGHT, *options, "--trend-exponent=0")[0]
     validations = {entry["exponent"]: entry["validation"] for entry in status["trend_validations"]}
-    assert list(validations) == [step / 16 for step in [*range(15), 16, 24]]
+    assert list(validations) == [0, 0.125, 0.25, 0.375, 0.4375, 0.5, 0.75, 1]
     assert status["validation"] == validations[status["trend_exponent"]]
     assert "--early-stopping=2" in options or validations[0] == plain["validation"]
     next_day = ["--test", log, *list_night_options(LAST_DAY + ("--refit" in options), LAST_DAY + 1)]
@@ -88,27 +89,36 @@ def test_the_chosen_exponent_ranks_the_next_day_better(log, tmp_path, options):
 
 
 def test_new_releases_are_recommended_without_an_overall_gain(tmp_path):
-    check_new_releases(100_000, tmp_path)
+    log = "synthetic:users=30000,items=100000,markets=4,days=28,first_day=2027-01-01,seed=1"
+    window = ["--time-column=day", "--validation-after=2027-01-28", "--half-life=14d"]
+    check_new_releases(tmp_path, log, *window, "--user-groups", f"{log},split=groups")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/model/no-new-releases.md"
-)
-def test_new_releases_of_a_very_large_catalog_are_recommended(tmp_path):
-    check_new_releases(5_000_000, tmp_path, "--min-item-pairs=3")
+def test_the_popular_releases_of_a_large_catalog_are_recommended(tmp_path):
+    """Each of 20 genres has 250,000 old items and 5,000 releases per day, with Zipf's law."""
+    generator = np.random.default_rng(3)
+    row_count = 3_000_000
+    users = generator.integers(40_000, size=row_count)
+    days = generator.integers(LAST_DAY + 1, size=row_count)
+    is_release = generator.random(row_count) < 0.5
+    ranks = (np.where(is_release, 5000, 250_000) ** generator.random(row_count)).astype(int)
+    release_codes = np.where(is_release, 10 + days - generator.integers(3, size=row_count), 0)
+    rows = {"user_id": users, "item_id": (ranks * 32 + release_codes) * 20 + users % 20}
+    times = pd.Timestamp(format_day(0)) + pd.to_timedelta(days, "D")
+    pd.DataFrame(rows).assign(time=times).to_parquet(tmp_path / "log")
+    create_groups({"large": 36_000, "small": 4000}).to_parquet(tmp_path / "groups")
+    options = [*list_night_options(LAST_DAY, LAST_DAY + 1), "--user-groups", tmp_path / "groups"]
+    status = check_new_releases(tmp_path / "model", tmp_path / "log", *options, "--rank=32")
+    assert status["dataset"]["item_count"] > 750_000
 
 
-def check_new_releases(item_count, tmp_path, *options):
-    log = f"synthetic:users=30000,items={item_count},markets=4,days=28,first_day=2027-01-01,seed=1"
-    window = ["--time-column=day", "--validation-after=2027-01-28", "--half-life=14d", *options]
-    groups = ["--user-groups", f"{log},split=groups"]
-    status = run_dsgd_json(
-        "train", log, "--objective=plays", *window, *groups, "--output", tmp_path
-    )
+def check_new_releases(output, *arguments):
+    status = run_dsgd_json("train", *arguments, "--objective=plays", "--output", output)
     ndcg = status["validation"]["ndcg_at_10"]
     assert status["new_items"]["validation"]["ndcg_at_10"] > ndcg / 4
     assert ndcg > 0.98 * status["trend_validations"][0]["validation"]["ndcg_at_10"]
     assert min(compute_group_ratios(status).values()) > 0.9
+    return status
 
 
 def compute_group_ratios(status):
@@ -297,9 +307,6 @@ def test_an_unusable_exponent_is_refused(log, tmp_path, options, message):
     assert message in result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/model/trend-regressions.md"
-)
 def test_many_small_groups_cost_no_quality(tmp_path):
     log = "synthetic:users=50000,items=20000,days=28,first_day=2027-01-01,seed=1"
     options = [log, *PLAYS, "--time-column=day", "--validation-after=2027-01-28"]
@@ -310,3 +317,12 @@ def test_many_small_groups_cost_no_quality(tmp_path):
     options += ["--user-groups", tmp_path / "groups.parquet"]
     grouped = run_dsgd_json("train", *options, "--output", tmp_path / "grouped")
     assert grouped["validation"]["ndcg_at_10"] > 0.97 * plain["validation"]["ndcg_at_10"]
+
+
+def test_a_hit_of_the_held_out_day_is_scaled_like_other_releases(tmp_path):
+    rows = create_release_log()
+    is_hit = (rows.time == format_day(LAST_DAY)) & (rows.index % 4 == 0)
+    rows.assign(item_id=rows.item_id.mask(is_hit, 9000)).to_parquet(tmp_path / "log")
+    job = [*NIGHT, "--refit", "--trend-exponent=0.375"]
+    scales = train_model(tmp_path / "log", tmp_path / "model", *job)[1].trend_scale
+    assert scales[9000] >= scales.drop(9000).max() > 1.3

@@ -59,8 +59,7 @@ schema::RankingMetrics RecordRanking(const TrainingOptions& options, const Datas
         {ComputeUserNdcgs(hits), record.ranking().ndcg_at_10(),
          ComputeRankingMetrics(ListHits(users, statistics, Relevance::kNewItems, index),
                                uniform_user_count)
-             .ndcg_at_10(),
-         record.exponent()});
+             .ndcg_at_10()});
   }
   if (options.early_stopping_epochs == 0 && !IsRefit(schedule)) {
     const std::vector<float>& ndcgs = results.at(0).user_ndcgs;

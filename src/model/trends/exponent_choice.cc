@@ -1,8 +1,10 @@
 #include "model/trends/exponent_choice.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <map>
+#include <ranges>
 
 #include "base/error.h"
 #include "model/trends/item_trend.h"
@@ -17,9 +19,10 @@ struct PairedSums {
     gain += after - before;
     squared_gain += (after - before) * (after - before);
   }
-  PairedSums Subtract(const PairedSums& part) const {
-    return {reference - part.reference, gain - part.gain,
-            std::max(squared_gain - part.squared_gain, 0.0)};
+  void AddSums(const PairedSums& other) {
+    reference += other.reference;
+    gain += other.gain;
+    squared_gain += other.squared_gain;
   }
   double GetStandardError() const { return std::sqrt(squared_gain); }
 
@@ -28,39 +31,39 @@ struct PairedSums {
   double squared_gain = 0;
 };
 
-// The burden of proof is on the exponent: a small sample hides even the loss from lists in which
-// new items have replaced all others, but their standard error is then large too.
-bool IsGroupLossBounded(const PairedSums& sums) {
+// Returns whether the loss may exceed 10%, and is more than the largest that noise causes in one of
+// `group_count` groups: about sqrt(2 ln(2 group_count)) standard errors.
+bool IsLossExcessive(const PairedSums& sums, size_t group_count) {
   constexpr double kMaxGroupLoss = 0.1;
-  constexpr double kToleratedNdcgSum = 1;  // A few hits, which tiny groups lose by chance.
-  return 1.5 * sums.GetStandardError() - sums.gain <=
-         kMaxGroupLoss * sums.reference + kToleratedNdcgSum;
+  const double noise_multiple = std::sqrt(1.4 * std::bit_width(group_count));
+  return sums.GetStandardError() - sums.gain > kMaxGroupLoss * sums.reference &&
+         -sums.gain > noise_multiple * sums.GetStandardError();
 }
 
-// One group's gain must not hide the loss of the others, which may each be too small to show it.
-bool HasAcceptableLosses(const ExponentResult& plain, const ExponentResult& result,
-                         std::span<const RankedUser> users, uint32_t uniform_user_count) {
-  constexpr double kMaxLoss = 0.01;
-  PairedSums overall;
-  for (uint32_t slot = 0; slot < uniform_user_count; ++slot)
-    overall.AddUser(plain.user_ndcgs[slot], result.user_ndcgs[slot]);
-  struct GroupSums {
-    PairedSums all;
-    PairedSums uniform;
+// The smallest markets are the first to lose, since their scores are flat, and each has too few
+// users to show it. So each group is also tested together with all smaller ones.
+bool HarmsAnyGroup(const ExponentResult& plain, const ExponentResult& result,
+                   std::span<const RankedUser> users, uint32_t uniform_user_count) {
+  struct Group {
+    uint32_t uniform_user_count = 0;
+    PairedSums sums;
   };
-  std::map<uint32_t, GroupSums> groups;
+  std::map<uint32_t, Group> groups_by_index;
   for (const RankedUser& user : users) {
-    const double before = plain.user_ndcgs.at(user.slot);
-    const double after = result.user_ndcgs.at(user.slot);
-    GroupSums& sums = groups[user.group];
-    sums.all.AddUser(before, after);
-    if (user.slot < uniform_user_count) sums.uniform.AddUser(before, after);
+    Group& group = groups_by_index[user.group];
+    group.uniform_user_count += user.slot < uniform_user_count ? 1 : 0;
+    group.sums.AddUser(plain.user_ndcgs.at(user.slot), result.user_ndcgs.at(user.slot));
   }
-  if (-overall.gain > kMaxLoss * overall.reference + overall.GetStandardError()) return false;
-  return std::ranges::all_of(groups, [&](const auto& group) {
-    return IsGroupLossBounded(group.second.all) &&
-           IsGroupLossBounded(overall.Subtract(group.second.uniform));
-  });
+  const auto values = std::views::values(groups_by_index);
+  std::vector<Group> groups(values.begin(), values.end());
+  std::ranges::stable_sort(groups, {}, &Group::uniform_user_count);
+  PairedSums cumulative;
+  for (const Group& group : groups) {
+    cumulative.AddSums(group.sums);
+    if (IsLossExcessive(group.sums, groups.size()) || IsLossExcessive(cumulative, groups.size()))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -82,31 +85,20 @@ std::vector<double> ListTrendExponents(const TrainingOptions& options,
 
 int ChooseTrendExponent(std::span<const ExponentResult> results, std::span<const RankedUser> users,
                         uint32_t uniform_user_count) {
-  const auto is_acceptable = [&](size_t index) {
-    return HasAcceptableLosses(results[0], results[index], users, uniform_user_count);
-  };
   // The new items' NDCG counts only their own pairs, which are a small part of all.
-  constexpr double kNewItemNdcgRatio = 0.5;
-  constexpr double kMinUsefulRatio = 0.1;
-  size_t lowest = 0;
-  // Noise can reject one exponent, so a rejection does not end the search.
-  for (size_t index = 1; index < results.size() &&
-                         results[lowest].new_item_ndcg < kNewItemNdcgRatio * results[lowest].ndcg;
-       ++index) {
-    // An exponent above 1 overstates the trend, so only a gain in all users' NDCG justifies it.
-    if (results[index].exponent <= 1 && is_acceptable(index)) lowest = index;
-  }
-  // An exponent that recommends next to no new items would only cost the groups their tolerance.
-  if (results[lowest].new_item_ndcg < kMinUsefulRatio * results[lowest].ndcg) lowest = 0;
-  size_t best = lowest;
-  double best_gain = 0;
-  for (size_t index = lowest + 1; index < results.size(); ++index) {
+  const auto recommends_new_items = [&](size_t index) {
+    return results[index].new_item_ndcg > results[index].ndcg / 3;
+  };
+  constexpr double kNewItemBonus = 0.03;
+  size_t best = 0;
+  for (size_t index = 1; index < results.size(); ++index) {
     PairedSums sums;
     for (uint32_t slot = 0; slot < uniform_user_count; ++slot)
-      sums.AddUser(results[lowest].user_ndcgs[slot], results[index].user_ndcgs[slot]);
-    if (const double gain = sums.gain - 2 * sums.GetStandardError();
-        gain > best_gain && is_acceptable(index)) {
-      best_gain = gain;
+      sums.AddUser(results[best].user_ndcgs[slot], results[index].user_ndcgs[slot]);
+    if (recommends_new_items(index) && !recommends_new_items(best))
+      sums.gain += kNewItemBonus * sums.reference;
+    if (sums.gain > sums.GetStandardError() &&
+        !HarmsAnyGroup(results[0], results[index], users, uniform_user_count)) {
       best = index;
     }
   }

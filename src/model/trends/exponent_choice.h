@@ -23,13 +23,12 @@ struct ExponentResult {
   std::vector<float> user_ndcgs;  // By slot.
   double ndcg = 0;
   double new_item_ndcg = 0;
-  double exponent = 0;
 };
 
-// Returns an index in `results`, which are by exponent. It is the lowest at which new items are
-// recommended, unless a higher one ranks significantly better. Neither may cost all users over 1%
-// or any group 10%. The first `uniform_user_count` slots are the uniform sample, and
-// `users` has the groups of the slots.
+// Returns an index in `results`, which are by ascending exponent. An exponent replaces the best
+// lower one if it gains a standard error, unless it evidently costs a group about 10%. Recommending
+// new items counts as a gain of 3%. The first `uniform_user_count` slots are the uniform sample,
+// and `users` has the groups of the slots.
 int ChooseTrendExponent(std::span<const ExponentResult> results, std::span<const RankedUser> users,
                         uint32_t uniform_user_count);
 

@@ -3,6 +3,7 @@
 // measurements.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -25,33 +26,46 @@ struct TotalRecencySums : RecencySums {
   double typical_pair_count = 0;  // The mean over the earlier pairs of their item's pair_count.
 };
 
-// The exponents from which a job chooses. New items have similar trends, so their share of the
-// lists can triple with each step, from an exponent that depends on the catalog. Only hits need
-// more than 1. The memory of a ranking grows with their number.
+// The exponents from which a job chooses. The range that recommends new items without a loss spans
+// a factor of about 2, but only 0.4 to 0.5 with more items than users. A ranking's time and memory
+// grow with their number.
 inline constexpr auto kTrendExponents =
-    std::to_array<double>({0, 0.0625, 0.125, 0.1875, 0.25, 0.3125, 0.375, 0.4375, 0.5, 0.5625,
-                           0.625, 0.6875, 0.75, 0.8125, 0.875, 1, 1.5});
+    std::to_array<double>({0, 0.125, 0.25, 0.375, 0.4375, 0.5, 0.75, 1});
 
-// The trend is 2^(level / kTrendLevelsPerOctave).
-using TrendLevel = int8_t;
 inline constexpr int kTrendLevelsPerOctave = 16;
+inline constexpr int kLimitLevelsPerOctave = 8;
+inline constexpr int kLimitLevelBits = 5;
+inline constexpr int kLimitLevelCount = 1 << kLimitLevelBits;
+// A hit reaches most of its audience at this scale. At a higher one, the errors of its scores for
+// other tastes reach the top of their lists.
+inline constexpr double kHitScaleLimit = 3.25;
+
+struct Trend {
+  int8_t level = 0;  // The trend is 2^(level / kTrendLevelsPerOctave).
+  // The scale is at most kHitScaleLimit * 2^(limit_level / kLimitLevelsPerOctave).
+  uint8_t limit_level = 0;
+};
 
 struct ItemTrend {
   static ItemTrend Compute(const RecencySums& item, const TotalRecencySums& all_items);
 
-  TrendLevel validated = 0;  // It does not depend on the held-out rows.
-  TrendLevel committed = 0;
+  Trend validated;  // It does not depend on the held-out rows.
+  Trend committed;
 };
 
-// Each trend to the power `exponent`, with the same bits on every machine.
+// Each trend to the power `exponent`, up to its limit, with the same bits on every machine.
 class TrendScales {
  public:
   explicit TrendScales(double exponent);
 
-  float GetScale(TrendLevel level) const { return scales_[static_cast<uint8_t>(level)]; }
+  float GetScale(Trend trend) const {
+    return std::min(powers_[static_cast<uint8_t>(trend.level)],
+                    limits_[trend.limit_level % kLimitLevelCount]);
+  }
 
  private:
-  std::array<float, UINT8_MAX + 1> scales_{};
+  std::array<float, UINT8_MAX + 1> powers_{};
+  std::array<float, kLimitLevelCount> limits_{};
 };
 
 }  // namespace dsgd

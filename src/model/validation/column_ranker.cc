@@ -21,54 +21,64 @@ namespace dsgd {
 
 namespace schema = proto::model;
 
+namespace {
+
+// By exponent: the items that precede a pair, up to kRecallCutoff.
+using ExponentCounts = std::array<uint8_t, kMaxTrendExponentCount>;
+
+constexpr ExponentCounts kFullCounts = [] {
+  ExponentCounts counts{};
+  counts.fill(kRecallCutoff);
+  return counts;
+}();
+
+// Unlike a loop over the values, this order can be vectorized.
+float FindMinimum(const ExponentFloats& values) {
+  static_assert(kMaxTrendExponentCount == 8);
+  std::array<float, 4> halves{};
+  for (size_t index = 0; index < halves.size(); ++index)
+    halves[index] = std::min(values[index], values[index + halves.size()]);
+  return std::min(std::min(halves[0], halves[2]), std::min(halves[1], halves[3]));
+}
+
+}  // namespace
+
 // What the scans of all columns share.
 struct ColumnRanker::Counters {
-  // A candidate pair at one exponent.
   struct Counter {
-    float score = 0;
-    uint16_t pair_offset = 0;  // From the user's entry in first_pair_indices.
-    uint8_t exponent_index = 0;
-    // A lower bound of the preceding items in all results so far. Increments may be lost.
-    std::atomic<uint8_t> item_count = 0;
+    ExponentFloats scores{};
+    // The bits of ExponentCounts. They are lower bounds of the counts in all results so far, since
+    // increments may be lost.
+    std::atomic<uint64_t> item_counts = 0;
   };
 
   Counters(const RowLayout& layout, const schema::SampledUsers& users)
       : rows(UnpackRows(layout, DecodeSampledUsers(layout, users).AsSpan<std::byte>())),
         queries(Similarity::kPrediction, rows.GetView()),
         scales(users.trend_exponents().begin(), users.trend_exponents().end()),
-        offsets(users.user_count() + 2),
-        first_pair_indices(users.user_count(), UINT32_MAX),
+        offsets(users.user_count() + 1),
+        counters(users.scored_pairs().size() / sizeof(ScoredPair)),
         top_items(users.listed_user_count() * scales.size()) {
-    RequireValid(scales.size() <= kMaxTrendExponentCount, "ranking", "number of trend exponents");
-    // The candidates are listed twice, since they take more memory than the counters.
-    for (int index = 0; index < users.trend_exponents_size(); ++index) {
-      for (const CandidatePair& pair : ListCandidatePairs(users, index)) {
-        ++offsets[pair.slot + 2];
-        first_pair_indices[pair.slot] = std::min(first_pair_indices[pair.slot], pair.pair_index);
-      }
+    RequireValid(!scales.empty() && scales.size() <= kMaxTrendExponentCount, "ranking",
+                 "number of trend exponents");
+    ExponentCounts initial_counts = kFullCounts;
+    std::fill_n(initial_counts.begin(), scales.size(), 0);
+    const Buffer pairs = ReadScoredPairs(users);
+    for (auto counter = counters.begin(); const ScoredPair pair : pairs.AsSpan<ScoredPair>()) {
+      ++offsets[pair.slot + 1];
+      counter->scores = ListScales(scales, pair.GetTrend());
+      for (float& score : counter->scores) score *= pair.score;
+      (counter++)->item_counts.store(std::bit_cast<uint64_t>(initial_counts),
+                                     std::memory_order_relaxed);
     }
     std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-    counters = std::vector<Counter>(offsets.back());
-    for (int index = 0; index < users.trend_exponents_size(); ++index) {
-      for (const CandidatePair& pair : ListCandidatePairs(users, index)) {
-        Counter& counter = counters[offsets[pair.slot + 1]++];
-        counter.score = pair.score;
-        counter.pair_offset = pair.pair_index - first_pair_indices[pair.slot];
-        counter.exponent_index = index;
-      }
-    }
-  }
-
-  std::span<Counter> GetCounters(uint32_t slot) {
-    return std::span(counters).subspan(offsets[slot], offsets[slot + 1] - offsets[slot]);
   }
 
   const UnpackedRows rows;
   const QueryBatch queries;
-  const std::vector<TrendScales> scales;     // By exponent.
-  std::vector<uint32_t> offsets;             // By slot, in `counters`.
-  std::vector<uint32_t> first_pair_indices;  // By slot. SetScoredPairs has kept only candidates.
-  std::vector<Counter> counters;
+  const std::vector<TrendScales> scales;  // By exponent.
+  std::vector<uint32_t> offsets;          // By slot, in `counters`.
+  std::vector<Counter> counters;          // By pair of SampledUsers::scored_pairs.
   TopItems top_items;
 };
 
@@ -86,7 +96,7 @@ class ColumnRanker::Scan {
     for (uint32_t slot = 0; slot < users_.user_count(); ++slot) {
       User user = {.slot = slot, .quantization = shared_.queries.GetQuantization(slot)};
       UpdateCounters(0, user);
-      if (std::ranges::min(user.min_scores) < INFINITY) active_users_.push_back(user);
+      if (FindMinimum(user.min_scores) < INFINITY) active_users_.push_back(user);
     }
     auto pair = stripe.sampled_pairs.AsSpan<SampledPair>().begin();
     const auto end = stripe.sampled_pairs.AsSpan<SampledPair>().end();
@@ -124,15 +134,17 @@ class ColumnRanker::Scan {
     size_t selected_count = 0;
     for (const User& user : active_users_) {
       const Quantization quantization = user.quantization;
-      float min_dot = INFINITY;
-      bool is_active = false;
-      for (size_t index = 0; index < exponent_count_; ++index) {
+      ExponentFloats min_dots;
+      int is_active = 0;
+      for (size_t index = 0; index < kMaxTrendExponentCount; ++index) {
         const float score = user.min_scores[index];
-        min_dot = std::min({min_dot, score * bounds.min_inverse_scales[index],
-                            score * bounds.max_inverse_scales[index]});
-        is_active |= quantization.norm * bounds.remaining_norms[index] >= score;
+        const float low = score * bounds.min_inverse_scales[index];
+        const float high = score * bounds.max_inverse_scales[index];
+        min_dots[index] = low < high ? low : high;
+        is_active |= quantization.norm * bounds.remaining_norms[index] >= score ? -1 : 0;
       }
-      if (!is_active) continue;
+      if (is_active == 0) continue;
+      const float min_dot = FindMinimum(min_dots);
       queries_[selected_count] = {.values = shared_.queries.GetValues(user.slot),
                                   .initial_sum = -kItemValueOffset * quantization.value_sum,
                                   .scale = quantization.scale,
@@ -160,11 +172,12 @@ class ColumnRanker::Scan {
       const auto pair = std::ranges::lower_bound(user.pairs, item.row, {}, &SampledPair::item);
       const bool is_known = pair != user.pairs.end() && pair->item == item.row;
       if (is_known && !pair->is_validation) continue;
-      for (size_t index = 0; index < exponent_count_; ++index) {
-        const float score = *dot * shared_.scales[index].GetScale(item.trend_level);
-        scores_[index][score_count] = score;
-        if (!is_listed) continue;
-        shared_.top_items.AddItem(user.slot * exponent_count_ + index, score,
+      ExponentFloats scores = tiles_.GetScales(std::countr_zero(mask));
+      for (float& score : scores) score *= *dot;
+      scores_[score_count] = scores;
+      for (size_t index = 0; is_listed && index < exponent_count_; ++index) {
+        if (!(scores[index] >= user.min_scores[index])) continue;
+        shared_.top_items.AddItem(user.slot * exponent_count_ + index, scores[index],
                                   item.row * users_.grid_size() + stripe_.index);
       }
       score_count += is_known ? 0 : 1;
@@ -174,27 +187,47 @@ class ColumnRanker::Scan {
 
   // Counts the first `score_count` items of scores_, and sets the user's min_scores.
   void UpdateCounters(size_t score_count, User& user) {
-    user.min_scores.fill(INFINITY);
+    ExponentFloats min_scores;
+    min_scores.fill(INFINITY);
     for (size_t index = 0; user.slot < users_.listed_user_count() && index < exponent_count_;
          ++index) {
-      user.min_scores[index] = shared_.top_items.GetMinScore(user.slot * exponent_count_ + index);
+      min_scores[index] = shared_.top_items.GetMinScore(user.slot * exponent_count_ + index);
     }
-    for (Counters::Counter& counter : shared_.GetCounters(user.slot)) {
-      const size_t previous_count = counter.item_count.load(std::memory_order_relaxed);
-      if (previous_count >= kRecallCutoff) continue;
-      const size_t added_count =
-          std::ranges::count_if(std::span(scores_[counter.exponent_index]).first(score_count),
-                                [&](float score) { return score >= counter.score; });
-      if (added_count > 0) {
-        counter.item_count.store(previous_count + added_count, std::memory_order_relaxed);
-        const size_t pair_index = shared_.first_pair_indices[user.slot] + counter.pair_offset;
-        char& own_count = item_counts_[pair_index * exponent_count_ + counter.exponent_index];
-        own_count = static_cast<char>(std::min(own_count + added_count, kRecallCutoff));
+    const size_t end = shared_.offsets[user.slot + 1];
+    for (size_t pair_index = shared_.offsets[user.slot]; pair_index < end; ++pair_index) {
+      const Counters::Counter& counter = shared_.counters[pair_index];
+      uint64_t packed_counts = counter.item_counts.load(std::memory_order_relaxed);
+      if (packed_counts == std::bit_cast<uint64_t>(kFullCounts)) continue;
+      if (score_count > 0) packed_counts = CountItems(score_count, pair_index, packed_counts);
+      const auto counts = std::bit_cast<ExponentCounts>(packed_counts);
+      for (size_t index = 0; index < kMaxTrendExponentCount; ++index) {
+        const float score = counts[index] < kRecallCutoff ? counter.scores[index] : INFINITY;
+        min_scores[index] = score < min_scores[index] ? score : min_scores[index];
       }
-      float& min_score = user.min_scores[counter.exponent_index];
-      if (previous_count + added_count < kRecallCutoff)
-        min_score = std::min(min_score, counter.score);
     }
+    user.min_scores = min_scores;
+  }
+
+  // Adds to the shared and the own counts of a pair, and returns the former.
+  uint64_t CountItems(size_t score_count, size_t pair_index, uint64_t packed_counts) {
+    Counters::Counter& counter = shared_.counters[pair_index];
+    std::array<uint32_t, kMaxTrendExponentCount> added_counts{};
+    for (const ExponentFloats& scores : std::span(scores_).first(score_count)) {
+      for (size_t index = 0; index < kMaxTrendExponentCount; ++index)
+        added_counts[index] += scores[index] >= counter.scores[index] ? 1 : 0;
+    }
+    if (added_counts == decltype(added_counts){}) return packed_counts;
+    auto counts = std::bit_cast<ExponentCounts>(packed_counts);
+    char* const own_counts = &item_counts_[pair_index * exponent_count_];
+    for (size_t index = 0; index < exponent_count_; ++index) {
+      const size_t added_count = added_counts[index];
+      counts[index] = std::min(counts[index] + added_count, kRecallCutoff);
+      own_counts[index] =
+          static_cast<char>(std::min(own_counts[index] + added_count, kRecallCutoff));
+    }
+    packed_counts = std::bit_cast<uint64_t>(counts);
+    counter.item_counts.store(packed_counts, std::memory_order_relaxed);
+    return packed_counts;
   }
 
   const schema::SampledUsers& users_;
@@ -209,7 +242,7 @@ class ColumnRanker::Scan {
   std::vector<TileHits> hits_;
   std::array<RowPair, kTileItemCount> row_pairs_{};
   std::array<float, kTileItemCount> dots_{};
-  std::array<std::array<float, kTileItemCount>, kMaxTrendExponentCount> scores_{};
+  std::array<ExponentFloats, kTileItemCount> scores_{};
 };
 
 ColumnRanker::ColumnRanker(const RowLayout& layout, const schema::SampledUsers& users)
@@ -242,9 +275,11 @@ void ColumnRanker::ScorePairs(const StripeData& stripe, const Buffer& item_rows,
     UnpackFactors(layout_, item_rows.data() + pair.item * layout_.row_bytes, item.data());
     const bool is_ranked = stripe.item_rating_counts.AsSpan<uint64_t>()[pair.item] > 0 &&
                            (pair.is_compared || !users_.ranks_only_compared_pairs());
+    const Trend trend = GetValidatedTrend(stripe, pair.item);
     pairs.push_back(
         {.score = is_ranked ? ComputeDot(user, item) : -INFINITY,
-         .trend_level = GetValidatedLevel(stripe, pair.item),
+         .trend_level = trend.level,
+         .limit_level = trend.limit_level,
          .is_new_item = !pair.is_compared &&
                         std::ranges::binary_search(stripe.new_items.AsSpan<uint32_t>(), pair.item),
          .is_compared = pair.is_compared != 0,

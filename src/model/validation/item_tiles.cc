@@ -22,6 +22,7 @@ ItemTiles::ItemTiles(const RowLayout& layout, const StripeData& stripe, const Bu
                      std::span<const TrendScales> scales)
     : layout_(layout),
       item_rows_(item_rows.data()),
+      scales_(scales),
       features_(kTileItemCount * layout.padded_rank),
       values_(Buffer::Allocate(features_.size())) {
   std::ranges::fill(values_.AsMutableSpan<uint8_t>(), 0);
@@ -31,28 +32,27 @@ ItemTiles::ItemTiles(const RowLayout& layout, const StripeData& stripe, const Bu
   for (uint32_t row = 0; row < counts.size(); ++row) {
     if (counts[row] == 0) continue;
     UnpackFactors(layout, item_rows_ + row * layout.row_bytes, features.data());
-    items_.push_back({ItemBounds::Compute(features, 0).norm, row, GetValidatedLevel(stripe, row)});
+    items_.push_back({ItemBounds::Compute(features, 0).norm, row, GetValidatedTrend(stripe, row)});
   }
-  SortItems(scales);
-  ComputeBounds(scales);
+  SortItems();
+  ComputeBounds();
 }
 
-void ItemTiles::SortItems(std::span<const TrendScales> scales) {
+void ItemTiles::SortItems() {
   std::vector<uint64_t> keys;
   keys.reserve(items_.size());
   for (const Item& item : items_) {
-    float max_norm = 0;
-    for (const TrendScales& scale : scales)
-      max_norm = std::max(max_norm, item.norm * scale.GetScale(item.trend_level));
+    const float max_norm = item.norm * std::max(scales_.front().GetScale(item.trend),
+                                                scales_.back().GetScale(item.trend));
     keys.push_back(uint64_t{std::bit_cast<uint32_t>(max_norm)} << 32 | keys.size());
   }
   if (keys.size() > 1) hwy::VQSort(keys.data(), keys.size(), hwy::SortDescending());
-  for (size_t first = 0; scales.size() > 1 && first < keys.size(); first += kTrendBandItemCount) {
+  for (size_t first = 0; scales_.size() > 1 && first < keys.size(); first += kTrendBandItemCount) {
     const auto band =
         std::span(keys).subspan(first, std::min(kTrendBandItemCount, keys.size() - first));
     for (uint64_t& key : band) {
       const auto index = static_cast<uint32_t>(key);
-      key = static_cast<uint64_t>(items_[index].trend_level - INT8_MIN) << 32 | index;
+      key = static_cast<uint64_t>(items_[index].trend.level - INT8_MIN) << 32 | index;
     }
     hwy::VQSort(band.data(), band.size(), hwy::SortDescending());
   }
@@ -61,23 +61,26 @@ void ItemTiles::SortItems(std::span<const TrendScales> scales) {
                          [&](uint64_t key) { return unsorted[static_cast<uint32_t>(key)]; });
 }
 
-void ItemTiles::ComputeBounds(std::span<const TrendScales> scales) {
+void ItemTiles::ComputeBounds() {
   bounds_.resize((items_.size() + kTileItemCount - 1) / kTileItemCount);
   ExponentFloats remaining_norms{};
   for (size_t tile = bounds_.size(); tile-- > 0;) {
     Bounds& bounds = bounds_[tile];
     const std::span<const Item> items = GetItems(tile);
     bounds.norm = std::ranges::max(items, {}, &Item::norm).norm;
-    const auto [lowest, highest] = std::ranges::minmax(items, {}, &Item::trend_level);
-    for (size_t index = 0; index < scales.size(); ++index) {
-      bounds.min_inverse_scales[index] =
-          (1 - kRoundingMargin) / scales[index].GetScale(highest.trend_level);
-      bounds.max_inverse_scales[index] =
-          (1 + kRoundingMargin) / scales[index].GetScale(lowest.trend_level);
-      for (const Item& item : items) {
-        remaining_norms[index] =
-            std::max(remaining_norms[index], item.norm * scales[index].GetScale(item.trend_level));
+    ExponentFloats min_scales = ListScales(scales_, items[0].trend);
+    ExponentFloats max_scales = min_scales;
+    for (const Item& item : items) {
+      const ExponentFloats scales = ListScales(scales_, item.trend);
+      for (size_t index = 0; index < kMaxTrendExponentCount; ++index) {
+        min_scales[index] = std::min(min_scales[index], scales[index]);
+        max_scales[index] = std::max(max_scales[index], scales[index]);
+        remaining_norms[index] = std::max(remaining_norms[index], item.norm * scales[index]);
       }
+    }
+    for (size_t index = 0; index < kMaxTrendExponentCount; ++index) {
+      bounds.min_inverse_scales[index] = (1 - kRoundingMargin) / max_scales[index];
+      bounds.max_inverse_scales[index] = (1 + kRoundingMargin) / min_scales[index];
     }
     bounds.remaining_norms = remaining_norms;
   }
@@ -96,6 +99,7 @@ void ItemTiles::UnpackTile(size_t tile) {
     UnpackFactors(layout_, item_rows_ + item.row * layout_.row_bytes, features.data());
     const Quantization quantization = QuantizeRow(features, {}, values.data());
     StoreTileItem(values, index, values_.mutable_data());
+    item_scales_[index] = ListScales(scales_, item.trend);
     quanta_[index++] = quantization.scale;
     error_norm_ = std::max(error_norm_, quantization.error_norm);
   }

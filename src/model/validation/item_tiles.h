@@ -18,9 +18,19 @@ namespace dsgd {
 inline constexpr size_t kMaxTrendExponentCount = kTrendExponents.size();
 using ExponentFloats = std::array<float, kMaxTrendExponentCount>;
 
-// Returns ItemTrend::validated, or 0 if the stripe has no trends.
-inline TrendLevel GetValidatedLevel(const StripeData& stripe, size_t item) {
-  return stripe.item_trends.empty() ? 0 : stripe.item_trends.AsSpan<ItemTrend>()[item].validated;
+// Returns ItemTrend::validated, or the trend 1 if the stripe has no trends.
+inline Trend GetValidatedTrend(const StripeData& stripe, size_t item) {
+  return stripe.item_trends.empty() ? Trend()
+                                    : stripe.item_trends.AsSpan<ItemTrend>()[item].validated;
+}
+
+// Returns the scale at each exponent, and then ones.
+inline ExponentFloats ListScales(std::span<const TrendScales> scales, Trend trend) {
+  ExponentFloats result;
+  result.fill(1);
+  for (size_t index = 0; index < scales.size(); ++index)
+    result[index] = scales[index].GetScale(trend);
+  return result;
 }
 
 class ItemTiles {
@@ -28,7 +38,7 @@ class ItemTiles {
   struct Item {
     float norm;  // An upper bound.
     uint32_t row;
-    TrendLevel trend_level;
+    Trend trend;
   };
 
   struct Bounds {
@@ -38,7 +48,8 @@ class ItemTiles {
     ExponentFloats remaining_norms{};  // With the trend, of this tile and all later ones.
   };
 
-  // It has the items whose entry in stripe.item_rating_counts is not 0, and borrows `item_rows`.
+  // It has the items whose entry in stripe.item_rating_counts is not 0. It borrows `item_rows` and
+  // `scales`, which are by ascending exponent.
   ItemTiles(const RowLayout& layout, const StripeData& stripe, const Buffer& item_rows,
             std::span<const TrendScales> scales);
 
@@ -46,23 +57,26 @@ class ItemTiles {
   const Bounds& GetBounds(size_t tile) const { return bounds_[tile]; }
   std::span<const Item> GetItems(size_t tile) const;
 
-  // The three methods after it describe the tile of the last call.
+  // The four methods after it describe the tile of the last call.
   void UnpackTile(size_t tile);
   ItemTile GetQuantizedTile() const;
   float GetErrorNorm() const { return error_norm_; }
   const float* GetFeatures(size_t index) const { return &features_[index * layout_.padded_rank]; }
+  const ExponentFloats& GetScales(size_t index) const { return item_scales_[index]; }
 
  private:
-  void SortItems(std::span<const TrendScales> scales);
-  void ComputeBounds(std::span<const TrendScales> scales);
+  void SortItems();
+  void ComputeBounds();
 
   const RowLayout layout_;
   const std::byte* const item_rows_;
+  const std::span<const TrendScales> scales_;
   std::vector<Item> items_;
   std::vector<Bounds> bounds_;
   std::vector<float> features_;
   Buffer values_;
   std::array<float, kTileItemCount> quanta_{};
+  std::array<ExponentFloats, kTileItemCount> item_scales_{};
   float error_norm_ = 0;
 };
 

@@ -54,7 +54,8 @@ StripeData CreateStripe(uint32_t column, uint32_t item_count) {
   for (uint32_t item = 0; item < item_count; ++item) {
     const uint64_t hash = HashCounter(MixBits(column + 1), item);
     counts.push_back(hash % 11);
-    trends.push_back({static_cast<TrendLevel>(static_cast<int>(hash / 11 % 97) - 48)});
+    trends.push_back({{.level = static_cast<int8_t>(static_cast<int>(hash / 11 % 97) - 48),
+                       .limit_level = static_cast<uint8_t>(hash / 1067 % kLimitLevelCount)}});
   }
   for (uint32_t slot = 0; slot < kUserCount; ++slot) {
     for (uint32_t item = 0; item < item_count; ++item) {
@@ -200,28 +201,33 @@ TEST(PopularityTest, BoundsTheLastCountWithoutTheTrainingItems) {
   }
 }
 
-TEST(TrendTest, ScalesArePowersOfTheTrend) {
-  EXPECT_EQ(TrendScales(0).GetScale(INT8_MIN), 1);
-  EXPECT_EQ(TrendScales(0.5).GetScale(2 * kTrendLevelsPerOctave), 2);
-  EXPECT_FLOAT_EQ(TrendScales(0.3).GetScale(-37), std::pow(2.0, -37 * 0.3 / 16));
+TEST(TrendTest, ScalesArePowersOfTheTrendUpToTheirLimit) {
+  EXPECT_EQ(TrendScales(0).GetScale({INT8_MIN}), 1);
+  EXPECT_EQ(TrendScales(0.5).GetScale({2 * kTrendLevelsPerOctave}), 2);
+  EXPECT_FLOAT_EQ(TrendScales(0.3).GetScale({-37}), std::pow(2.0, -37 * 0.3 / 16));
+  EXPECT_EQ(TrendScales(1).GetScale({INT8_MAX, kLimitLevelsPerOctave}), 2 * kHitScaleLimit);
 }
 
 TEST(TrendTest, OnlyTheCommittedTrendHasTheLaterPairs) {
-  const TotalRecencySums all_items = {{1'000'000, 500'000, 30'000}, 1e12};
+  const TotalRecencySums all_items = {{1'000'000, 500'000, 30'000}, 1000};
   const ItemTrend average = ItemTrend::Compute({1000, 500, 30}, all_items);
-  EXPECT_EQ(average.validated, 0);
-  EXPECT_EQ(average.committed, 0);
+  EXPECT_EQ(average.validated.level, 0);
+  EXPECT_EQ(average.committed.level, 0);
   const ItemTrend released = ItemTrend::Compute({0, 0, 100'000}, all_items);
-  EXPECT_EQ(released.validated, 0);
-  EXPECT_EQ(released.committed, 78);  // 16 log2(((16 / 0.951)^2 + 9) / 10)
-  EXPECT_EQ(ItemTrend::Compute({1'000'000, 0, 0}, all_items).validated, -2);
-  EXPECT_EQ(ItemTrend::Compute({1000, 8000, 0}, {{1'000'000, 8000, 0}, 1e12}).validated, INT8_MAX);
+  EXPECT_EQ(released.validated.level, 0);
+  EXPECT_EQ(released.committed.level, 78);  // 16 log2(((16 / 0.951)^2 + 9) / 10)
+  EXPECT_EQ(ItemTrend::Compute({1'000'000, 0, 0}, all_items).validated.level, -2);
+  EXPECT_EQ(ItemTrend::Compute({1000, 8000, 0}, {{1'000'000, 8000, 0}, 1000}).validated.level,
+            INT8_MAX);
 }
 
-TEST(TrendTest, AHitHasALowerTrendThanARareItemOfTheSameAge) {
+TEST(TrendTest, AHitIsScaledLikeARareItemOfTheSameAgeUpToItsLowerLimit) {
   const TotalRecencySums all_items = {{1'000'000, 500'000, 0}, 1000};
-  EXPECT_GT(ItemTrend::Compute({100, 800, 0}, all_items).validated, 3 * kTrendLevelsPerOctave);
-  EXPECT_LT(ItemTrend::Compute({4000, 32'000, 0}, all_items).validated, kTrendLevelsPerOctave);
+  const Trend rare = ItemTrend::Compute({100, 800, 0}, all_items).validated;
+  const Trend hit = ItemTrend::Compute({10'000, 80'000, 0}, all_items).validated;
+  EXPECT_GE(TrendScales(0.375).GetScale(hit), TrendScales(0.375).GetScale(rare));
+  EXPECT_GT(TrendScales(1).GetScale(rare), 16);
+  EXPECT_LT(TrendScales(1).GetScale(hit), 4);
 }
 
 // Chooses among exponents for 10,000 users, each with the NDCG 0.1 at the exponent 0. Group 0 has
@@ -261,22 +267,19 @@ TEST_F(ExponentChoiceTest, TakesTheLowestThatRanksNewItemsEvenWithoutAGain) {
   EXPECT_EQ(ChooseIndex(), 3);
 }
 
-TEST_F(ExponentChoiceTest, StopsBeforeAnOverallLoss) {
-  AddExponent(-0.005, -0.005, 0.02);
-  AddExponent(-0.03, -0.03, 0.06);
-  EXPECT_EQ(ChooseIndex(), 1);
-}
-
-TEST_F(ExponentChoiceTest, AcceptsNoLossForNextToNoNewItems) {
-  AddExponent(-0.005, -0.005, 0.001);
-  AddExponent(-0.03, -0.03, 0.06);
+TEST_F(ExponentChoiceTest, AcceptsNoLargeLossForNewItems) {
+  AddExponent(-0.04, -0.04, 0.06);
   EXPECT_EQ(ChooseIndex(), 0);
 }
 
-TEST_F(ExponentChoiceTest, ExceedsOneOnlyForAGain) {
-  AddExponent(0, 0, 0.04);
-  AddExponent(-0.005, -0.005, 0.3);
-  results_.back().exponent = 1.5;
+TEST_F(ExponentChoiceTest, AcceptsNoLossForFewNewItems) {
+  AddExponent(-0.005, -0.005, 0.02);
+  EXPECT_EQ(ChooseIndex(), 0);
+}
+
+TEST_F(ExponentChoiceTest, IgnoresALossInOneOfManySmallGroups) {
+  AddExponent(0.1, 0.1, 0);
+  std::ranges::fill(std::span(results_.back().user_ndcgs).last(5), 0);
   EXPECT_EQ(ChooseIndex(), 1);
 }
 
