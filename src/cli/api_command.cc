@@ -20,12 +20,15 @@ void ClusterArguments::AddOptions(CLI::App& command) {
       ->check(CLI::Range(0.01, 1e6));
 }
 
-std::unique_ptr<ApiClient> ClusterArguments::Connect() const {
+ClusterConfig ClusterArguments::ReadConfig() const {
   if (config_path.empty()) {
     throw Error(ErrorCode::kInvalidArgument,
                 "no cluster was given; pass --cluster FILE or set DSGD_CLUSTER");
   }
-  const ClusterConfig config = ClusterConfig::Read(config_path);
+  return ClusterConfig::Read(config_path);
+}
+
+std::unique_ptr<ApiClient> ClusterArguments::Connect(const ClusterConfig& config) const {
   const double seconds =
       timeout_seconds.value_or(ToSeconds(config.election_timeout.Scale(kDefaultClusterTimeout)));
   return std::make_unique<ApiClient>(config, Milliseconds(static_cast<int64_t>(seconds * 1000)));

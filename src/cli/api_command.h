@@ -14,7 +14,9 @@ struct ClusterArguments {
   // Adds --cluster and --cluster-timeout. This object must outlive `command`.
   void AddOptions(CLI::App& command);
   // Throws kInvalidArgument if no cluster was named.
-  std::unique_ptr<ApiClient> Connect() const;
+  ClusterConfig ReadConfig() const;
+  std::unique_ptr<ApiClient> Connect() const { return Connect(ReadConfig()); }
+  std::unique_ptr<ApiClient> Connect(const ClusterConfig& config) const;
 
   std::string config_path;
   std::optional<double> timeout_seconds;

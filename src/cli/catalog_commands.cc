@@ -1,10 +1,13 @@
 #include "cli/catalog_commands.h"
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/hash.h"
 #include "base/timestamp.h"
 #include "cli/api_command.h"
 #include "net/private_file.h"
@@ -17,14 +20,41 @@ namespace {
 // timeout of other calls.
 constexpr int kCopyTimeoutFactor = 4;
 
-// Empty meta nodes look the same whether they are new or lack their volumes. So a marker beside
-// cluster.json records that the cluster has had a catalog.
+// Returns the paths that the marker of CreateCatalog may have, in the order of preference.
+std::vector<std::filesystem::path> ListMarkerPaths(const std::string& config_path,
+                                                   const ClusterConfig& config) {
+  namespace fs = std::filesystem;
+  std::vector<fs::path> paths;
+  if (fs::is_regular_file(fs::symlink_status(config_path)))  // Unlike /dev/stdin.
+    paths.emplace_back(config_path + ".created");
+  const std::string name = fmt::format("dsgd/{}.created", Digest::Compute(config.ca_pem).ToHex());
+  for (const auto& [variable, directory] :
+       {std::pair("XDG_STATE_HOME", ""), {"HOME", ".local/state"}}) {
+    const char* const value = std::getenv(variable);
+    if (value != nullptr && *value == '/') paths.push_back(fs::path(value) / directory / name);
+  }
+  return paths;
+}
+
+bool WriteMarker(const std::filesystem::path& path) {
+  std::error_code ignored;
+  std::filesystem::create_directories(path.parent_path(), ignored);
+  return (std::ofstream(path) << "`dsgd cluster create` has run for this cluster.\n").good();
+}
+
+// Empty meta nodes look the same whether they are new or lack their volumes. So a marker on this
+// machine records that the cluster has had a catalog.
 void CreateCatalog(const ClusterArguments& cluster, const Output& output) {
-  const std::unique_ptr<ApiClient> client = cluster.Connect();
+  const ClusterConfig config = cluster.ReadConfig();
+  const std::unique_ptr<ApiClient> client = cluster.Connect(config);
   const Milliseconds timeout = client->GetTimeout() * kWaitTimeoutFactor;
-  const std::string marker_path = cluster.config_path + ".created";
+  const auto marker_paths = ListMarkerPaths(cluster.config_path, config);
+  const auto marker = std::ranges::find_if(marker_paths, [](const std::filesystem::path& path) {
+    std::error_code ignored;
+    return std::filesystem::exists(path, ignored);
+  });
   Json result = {{"created", false}};
-  if (std::filesystem::exists(marker_path)) {
+  if (marker != marker_paths.end()) {
     try {
       client->Send({.path = "/v1/models", .timeout = timeout});
     } catch (const Error& error) {
@@ -32,13 +62,12 @@ void CreateCatalog(const ClusterArguments& cluster, const Output& output) {
       throw Error(ErrorCode::kConflict,
                   "this cluster has had a catalog, so none was created; to give that catalog up, "
                   "delete {} and repeat the command. The leader reports: {}",
-                  marker_path, error.what());
+                  marker->string(), error.what());
     }
   } else {
     result = client->Send({.method = "POST", .path = "/v1/cluster/create", .timeout = timeout});
-    // There is none for a link, such as /dev/stdin, or in a read-only directory.
-    if (std::filesystem::is_regular_file(std::filesystem::symlink_status(cluster.config_path)))
-      std::ofstream(marker_path) << "`dsgd cluster create` has run for this cluster.\n";
+    if (std::ranges::none_of(marker_paths, WriteMarker))
+      fmt::print(stderr, "warning: no marker of the catalog was written; set XDG_STATE_HOME\n");
   }
   output.Print(result, result.at("created") ? "Created the catalog."
                                             : "The catalog exists; nothing was changed.");

@@ -5,11 +5,12 @@ import json
 import shutil
 import tarfile
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 import xxhash
 from support.catalog_cluster import JOB
-from support.local_cluster import REPOSITORY, wait_until
+from support.local_cluster import REPOSITORY, run_dsgd, wait_until
 
 MISMATCH = "belongs to catalog"
 NO_CATALOG = "have no catalog"
@@ -63,6 +64,24 @@ def test_create_refuses_meta_nodes_without_their_volumes(create_cluster, tmp_pat
     assert NO_CATALOG in cluster.run("submit", *JOB, "--model=m", expected_exit_code=1).stderr
     cluster.delete_creation_marker()
     assert cluster.run_json("cluster", "create") == {"created": True}
+
+
+def test_create_has_a_marker_for_a_piped_cluster_file(create_cluster, tmp_path, monkeypatch):
+    def create_catalog(**options):
+        command = ["cluster", "create", "--cluster=/dev/stdin"]
+        return run_dsgd(*command, input=Path(cluster.cluster_file).read_text(), **options)
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    cluster = create_cluster()
+    cluster.start_nodes("meta-0")
+    assert "Created" in create_catalog().stdout
+    cluster.kill("meta-0", wipe=True)
+    cluster.start_nodes("meta-0")
+    (marker,) = (tmp_path / "state/dsgd").iterdir()
+    assert f"delete {marker}" in create_catalog(expected_exit_code=1).stderr
+    assert "has had a catalog" in cluster.run("cluster", "create", expected_exit_code=1).stderr
+    marker.unlink()
+    assert "Created" in create_catalog().stdout
 
 
 def test_a_meta_node_that_lost_only_etcd_creates_no_catalog(create_cluster, tmp_path):

@@ -77,6 +77,24 @@ def test_the_manuals_reader_fails_if_retention_overtakes_it(shared_cluster, tmp_
         exec(reader[1], {})
 
 
+class PartialTableError(Exception):
+    """PyArrow has returned some of a table's rows."""
+
+
+@pytest.mark.xfail(strict=True, raises=PartialTableError, reason="PyArrow skips missing files")
+def test_a_plain_reader_fails_if_retention_overtakes_it(shared_cluster, read_during, tmp_path):
+    def publish_versions():
+        options = ["--model=overtaken", "--publish", tmp_path / "{version}", "--keep-versions=2"]
+        for _ in range(2):
+            shared_cluster.run("submit", *JOB, *options)
+
+    publish_versions()
+    table = tmp_path / "2/users.parquet"
+    expected_count = len(pq.read_table(table))
+    if (row_count := read_during(table, publish_versions)) not in (None, expected_count):
+        raise PartialTableError(row_count)
+
+
 def test_a_repeated_publication_keeps_the_recommendations(shared_cluster, tmp_path):
     location = tmp_path / "{version}"
     options = ["--publish", tmp_path / "first", "--publish-top-k", 3]

@@ -1,6 +1,8 @@
-"""A worker does not take S3's throttling for a read that hangs."""
+"""A worker does not take S3's throttling, or a stalled request, for a read that hangs."""
 
+import contextlib
 import functools
+import threading
 import time
 
 import pytest
@@ -30,3 +32,36 @@ def test_a_job_outlasts_throttling(s3_server, start_cluster, monkeypatch, thrott
             "submit", f"s3://{s3_server.bucket}/throttled", "--model=m", "--wait", *options
         )
     assert status["rating_count"] == 3
+
+
+@pytest.mark.parametrize("body_byte_count", [None, 200], ids=["before-headers", "within-body"])
+def test_a_stalled_request_is_retried(s3_server, start_cluster, monkeypatch, body_byte_count):  # noqa: F811
+    prefix = f"stalled-{body_byte_count}"
+    s3_server.put_object(
+        f"{prefix}/a.csv", b"user_id,item_id,value\n" + b"1,1,3\n1,2,4\n2,1,5\n" * 40
+    )
+    first_read_lock = threading.Lock()
+
+    def stall_first_read(request, forward):
+        reply = forward()
+        is_read = request.command == "GET" and "list-type" not in request.path
+        if not is_read or not first_read_lock.acquire(blocking=False):
+            return reply
+        with contextlib.suppress(OSError):
+            if body_byte_count:
+                body_offset = reply.index(b"\r\n\r\n") + 4
+                request.wfile.write(reply[:body_offset])
+                # Unless these bytes count as progress, the worker's timeout precedes the client's.
+                for offset in range(body_offset, body_offset + body_byte_count, 10):
+                    request.wfile.write(reply[offset : offset + 10])
+                    time.sleep(1)
+            request.rfile.read(1)
+        return b""
+
+    with run_proxy(s3_server, lambda method, path: None, relay=stall_first_read) as environment:
+        for name, value in environment.items():
+            monkeypatch.setenv(name, value)
+        cluster = start_cluster(1, "--meta-nodes=1")
+        cluster.run("submit", f"s3://{s3_server.bucket}/{prefix}", "--model=m", "--wait")
+        cluster.stop()
+    assert first_read_lock.locked()

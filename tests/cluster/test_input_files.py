@@ -400,3 +400,15 @@ def test_a_committed_file_that_the_listing_lacks_is_checked_again(tmp_path):
     assert train_model(path, tmp_path)["dataset"]["duplicate_count"] == 0
     (path / "_unlisted/b.csv").unlink()
     assert "b.csv: not found" in get_error(path, tmp_path)
+
+
+@pytest.mark.parametrize("text", ["MIT License\n", "Copyright 2027\n\nAll rights are reserved.\n"])
+def test_a_text_beside_parquet_parts_gets_no_advice_about_columns(tmp_path, text):
+    (tmp_path / "log").mkdir()
+    pq.write_table(create_table(), tmp_path / "log/part-0.parquet")
+    (tmp_path / "log/COPYING").write_text(text)
+    command = ["train", tmp_path / "log", "--epochs=1", "--output", tmp_path / "model"]
+    error = run_dsgd(*command, expected_exit_code=1).stderr
+    assert "COPYING is beside Parquet files" in error and "-column" not in error
+    (tmp_path / "log/COPYING").rename(tmp_path / "log/_COPYING")
+    run_dsgd(*command)

@@ -3,18 +3,13 @@
 Each test asserts the correct behavior, and is a strict expected failure. Only its call of
 `check_behavior` raises KnownIssueError, so a failure of the setup still fails the test.
 """
-# ruff: noqa: F811
 
-import contextlib
-import json
 import re
-import threading
-import time
 
 import numpy as np
 import pandas as pd
 import pytest
-from support.local_cluster import run_dsgd, run_dsgd_json, wait_until
+from support.local_cluster import run_dsgd, wait_until
 from support.ports import find_free_ports
 from support.s3_server import run_proxy, s3_server  # noqa: F401
 from test_memory_limit import PROCESS_MIB, get_peak_mebibytes, run_job
@@ -124,79 +119,3 @@ def test_a_long_list_of_excluded_users_stays_within_the_memory_limit(start_clust
     ratings = tmp_path / "ratings.csv"
     ratings.write_text(f"user_id,item_id,value\na,1,3\na,2,4\nb,1,5\nuser-{0:031x},2,1\n")
     check_peak_memory(start_cluster, ratings, "--exclude-user-file", path)
-
-
-@mark_known_issue("the text file is parsed as CSV")
-def test_the_error_for_a_text_file_beside_parquet_parts_has_no_advice_about_columns(tmp_path):
-    (tmp_path / "ratings").mkdir()
-    rows = pd.DataFrame({"user_id": [1, 1, 2], "item_id": [1, 2, 1], "value": [3, 4, 5]})
-    rows.to_parquet(tmp_path / "ratings/part-0.parquet")
-    (tmp_path / "ratings/COPYING").write_text("Copyright 2027\n\nAll rights are reserved.\n")
-    command = ["train", tmp_path / "ratings", "--output", tmp_path / "model"]
-    result = run_dsgd(*command, expected_exit_code=None)
-    check_behavior(result.returncode == 0 or "--user-column" not in result.stderr, result.stderr)
-
-
-@mark_known_issue("the listing reads the markers of all days")
-def test_planning_reads_no_commit_marker_outside_the_window(s3_server, tmp_path):
-    for day in (1, 2, 3):
-        directory, name = f"marked/day=2027-01-0{day}", f"part-00000-tid-{day}-0-c000.csv"
-        s3_server.put_object(f"{directory}/{name}", RATINGS)
-        s3_server.put_object(f"{directory}/_started_{day}", b"")
-        marker = json.dumps({"added": [name], "removed": []})
-        s3_server.put_object(f"{directory}/_committed_{day}", marker.encode())
-    paths = []
-    command = ["train", f"s3://{s3_server.bucket}/marked", "--output", tmp_path / "model"]
-    window = ["--time-column=day", "--since=2027-01-03", "--until=2027-01-04"]
-    with run_proxy(s3_server, lambda method, path: paths.append(path)) as environment:
-        assert run_dsgd_json(*command, *window, env=environment)["rating_count"] == 3
-    check_behavior(not any("_committed_1" in path for path in paths), paths)
-
-
-class StallingRelay:
-    """A `relay` for run_proxy, which stalls within the body of the first object that is read."""
-
-    def __init__(self):
-        self.first_request_lock = threading.Lock()
-        self.is_connection_closed = False
-        self.has_concurrent_request = False
-
-    def __call__(self, request, forward):
-        reply = forward()
-        if request.command != "GET" or "list-type" in request.path:
-            return reply
-        if not self.first_request_lock.acquire(blocking=False):
-            self.has_concurrent_request |= not self.is_connection_closed
-            return reply
-        body_offset = reply.index(b"\r\n\r\n") + 4
-        with contextlib.suppress(OSError):
-            request.wfile.write(reply[:body_offset])
-            # The worker's timeout and the S3 client's are both 30 s. These bytes delay only the
-            # client's, by 20 s, so that the two cannot race.
-            for offset in range(body_offset, body_offset + 200, 10):
-                request.wfile.write(reply[offset : offset + 10])
-                time.sleep(1)
-            request.rfile.read(1)
-        self.is_connection_closed = True
-        return b""
-
-
-# journal/bugs/input/stalled-s3-requests-fail-job.md
-@mark_known_issue("the worker is excluded before the S3 client's timeout")
-def test_a_stalled_s3_request_is_retried(s3_server, start_cluster, monkeypatch):
-    s3_server.put_object("stalled/a.csv", RATINGS + b"2,2,1\n" * 100)
-
-    def run_job_with_stall():
-        """Returns the status, or None if a missed heartbeat has restarted the read."""
-        relay = StallingRelay()
-        with run_proxy(s3_server, lambda method, path: None, relay=relay) as environment:
-            for name, value in environment.items():
-                monkeypatch.setenv(name, value)
-            cluster = start_cluster(1, "--meta-nodes=1")
-            status = run_job(cluster, [f"s3://{s3_server.bucket}/stalled", "--model=m"])
-            cluster.stop()
-        return None if status["state"] == "committed" and relay.has_concurrent_request else status
-
-    status = wait_until(run_job_with_stall, "a job without a restart", timeout=600)
-    assert status["state"] == "committed" or "has made no progress" in status["error"], status
-    check_behavior(status["state"] == "committed", status["error"])

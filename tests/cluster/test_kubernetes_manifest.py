@@ -98,7 +98,9 @@ def test_a_rollout_of_the_workers_keeps_a_version(tmp_path):
         meta.mount_secret("etc/dsgd-secret", [tmp_path / "meta.tar"])
         meta.start(cleanup)
         workers = [start_worker(index) for index in range(4)]
-        run_dsgd("cluster", "create", "--cluster", "/dev/stdin", input=cluster[1].read_text())
+        command = ["cluster", "create", "--cluster", "/dev/stdin"]
+        environment = os.environ | {"XDG_STATE_HOME": str(cluster[1].parent)}
+        run_dsgd(*command, input=cluster[1].read_text(), env=environment)
         for pod in meta, *workers:
             pod.wait_until_ready()
         job = run_dsgd_json("submit", "synthetic:ratings=20000", "--model", "m", "--wait", *cluster)

@@ -10,7 +10,7 @@ from unittest import mock
 import dsgd
 import pandas as pd
 import pytest
-from support.local_cluster import DSGD_BINARY, LocalCluster, run_dsgd
+from support.local_cluster import DSGD_BINARY, LocalCluster, build_preload_library, run_dsgd
 from support.s3_server import make_error_reply, read_tree, run_proxy, s3_server  # noqa: F401
 
 JOB = ["synthetic:ratings=20000", "--rank", 4, "--epochs", 1, "--grid-size", 2]
@@ -388,3 +388,19 @@ def test_a_ranking_table_is_not_completed_from_another_directory(cluster, server
     with deny_writes(proxy, "ranking-00001-"):
         run_dsgd(*command, tmp_path / "0/train", expected_exit_code=1)
     assert "other content" in run_dsgd(*command, tmp_path / "1/train", expected_exit_code=1).stderr
+
+
+def test_nothing_is_published_below_a_failed_network_mount(start_cluster, tmp_path, monkeypatch):
+    (tmp_path / "share").mkdir()
+    (tmp_path / "link").symlink_to("share")
+    table = f"server:/models {tmp_path}/link/ nfs4 nofail 0 0\n"
+    (tmp_path / "fstab").write_text(f"{table}/dev/absent {tmp_path} auto nofail 0 0\n")
+    monkeypatch.setenv("LD_PRELOAD", build_preload_library("mount_table", tmp_path))
+    monkeypatch.setenv("MOUNT_TABLE_FILE", str(tmp_path / "fstab"))
+    cluster = start_cluster(1, "--meta-nodes=1")
+    cluster.run("submit", "synthetic:ratings=2000", "--rank=2", "--epochs=1", "--model=m", "--wait")
+    command = ["model", "publish", "m"]
+    result = cluster.run(*command, tmp_path / "share/m/{version}", expected_exit_code=1)
+    assert "is not mounted" in result.stderr
+    assert not any((tmp_path / "share").iterdir())
+    cluster.run(*command, tmp_path / "shared/m/{version}")

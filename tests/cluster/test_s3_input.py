@@ -401,3 +401,47 @@ def test_a_file_list_looks_up_only_its_window_and_concurrently(server, tmp_path)
     assert parse_status(result)["dataset"]["input_row_count"] == 3 * window_file_count
     assert not barrier.broken
     assert listed_prefixes == {f"scattered/{index}/" for index in range(window_file_count)}
+
+
+def put_committed_days(s3_server, prefix, content):  # noqa: F811
+    """Each of three days has one committed file, and one that a failed task has left."""
+    for day in (1, 2, 3):
+        directory, name = f"{prefix}/day=2027-01-0{day}", f"part-00000-tid-{day}-0-c000.csv"
+        s3_server.put_object(f"{directory}/{name}", content)
+        s3_server.put_object(f"{directory}/part-00000-tid-{day}-1-c000.csv", content)
+        s3_server.put_object(f"{directory}/_started_{day}", b"")
+        marker = json.dumps({"added": [name], "removed": []})
+        s3_server.put_object(f"{directory}/_committed_{day}", marker.encode())
+    return f"s3://{s3_server.bucket}/{prefix}"
+
+
+@pytest.mark.parametrize("has_time_column", [False, True])
+def test_planning_reads_the_commit_markers_that_the_window_needs(
+    s3_server,  # noqa: F811
+    tmp_path,
+    has_time_column,
+):
+    dated_ratings = RATINGS.replace(b"\n", b",2027-01-03\n").replace(b"2027-01-03", b"day", 1)
+    content = dated_ratings if has_time_column else RATINGS
+    location = put_committed_days(s3_server, f"marked-{has_time_column}", content)
+    command = ["train", location, "--output", tmp_path / "model", "--epochs=1"]
+    window = ["--time-column=day", "--since=2027-01-03", "--until=2027-01-04"]
+    paths = []
+    with run_proxy(s3_server, lambda method, path: paths.append(path)) as environment:
+        run_dsgd(*command, *window, env=environment)
+    dataset = json.loads((tmp_path / "model/model.json").read_text())["dataset"]
+    assert dataset["input_row_count"] == (9 if has_time_column else 3)
+    assert any("_committed_1" in path for path in paths) == has_time_column
+
+
+def test_commit_markers_are_read_in_parallel(s3_server, tmp_path):  # noqa: F811
+    barrier = threading.Barrier(3, timeout=60)
+
+    def wait_for_other_markers(method, path):
+        if method == "GET" and "_committed_" in path:
+            barrier.wait()
+
+    location = put_committed_days(s3_server, "parallel-markers", RATINGS)
+    with run_proxy(s3_server, wait_for_other_markers) as environment:
+        run_dsgd("train", location, "--output", tmp_path / "model", "--epochs=1", env=environment)
+    assert not barrier.broken

@@ -14,6 +14,8 @@
 | A marker beside `node.json` | That directory is read-only in Kubernetes and under the systemd unit |
 | `cluster init` writes a file that `create` consumes | It would also protect existing clusters, but `create` would fail with every copy of `cluster.json` |
 
-**Limit.** A copy of `cluster.json` that `create` has never used, or a piped one, has no marker. No node or file then has any evidence of the earlier catalog.
+A piped `cluster.json`, or one in a read-only directory, at first got no marker. It now goes to the user's state directory, named after the digest of the cluster's authority.
 
-**Test.** `test_create_refuses_meta_nodes_without_their_volumes`.
+**Limit.** A copy of `cluster.json` that `create` has never used has no marker, nor has a piped one on another machine or with replaced credentials. No node or file then has any evidence of the earlier catalog.
+
+**Tests.** `test_create_refuses_meta_nodes_without_their_volumes` and `test_create_has_a_marker_for_a_piped_cluster_file`.

@@ -11,6 +11,12 @@ or present, and then new readers list it too and fail or mix two models. What co
 **Fix.** The manual's reader opens `model.json` after its table. Retention renames a local directory before it deletes anything, and on S3 deletes `model.json` first, and a root
 never takes a deleted version again. So a `model.json` that still exists proves that the table was whole. A reader that omits this step remains exposed.
 
+| A later attempt to protect that reader | Result |
+|---|---|
+| Leave a file or a link to itself at the deleted version's path | PyArrow takes `ENOTDIR` and `ELOOP` for a missing file (measured) |
+| Leave a link to a name of 300 bytes | PyArrow raises an error (measured). But the link must stay for as long as a reader may pause, and breaks every program that walks the root |
+| On S3, overwrite one part with text and delete it last | It needs a request per part, and still fails for a listing of several pages, which is over 1,000 parts |
+
 **Cost.** One more small read.
 
-**Test.** `test_the_manuals_reader_fails_if_retention_overtakes_it` runs the manual's code.
+**Test.** `test_the_manuals_reader_fails_if_retention_overtakes_it` runs the manual's code. `test_a_plain_reader_fails_if_retention_overtakes_it` is an expected failure.

@@ -9,7 +9,8 @@
 **Fix.** Partly. An automatic retry keeps the blobs of the first reading, unless they are lost, the leader changes or the transfer is postponed. A repeated command must read the list again, and is still refused,
 but its error names the cause and the way out: a rollback gives the version a new directory.
 Taking over the claim was rejected. A delayed part of the earlier attempt would join the finished table, with the withdrawn items, and a reader that lists the directory would serve it.
-Staging and copying each part would fence it, at twice the writes of every publication.
+Staging and copying each part would fence it, at twice the writes of every publication with restrictions, and S3 copies at most 5 GB in one request.
+Aborting the earlier uploads [needs three more permissions](../../design/publishing.md#delayed-writers). Both would burden every night for a failure that loses nothing, so this stays open.
 
 **Cost.** The blobs of the restrictions stay until the transfer ends.
 

@@ -11,6 +11,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "io/export/mount_check.h"
 #include "io/pinned_path.h"
 #include "io/sources/file_system.h"
 #include "io/sources/s3_http_client.h"
@@ -193,6 +194,7 @@ void DirectoryStore::RemoveTree(const std::string& directory) {
 }
 
 void DirectoryStore::RequireWritable(const std::string& directory) {
+  RequireMountedFileSystem(directory);
   for (fs::path path = directory; access((path / ".").c_str(), W_OK) != 0;
        path = path.parent_path()) {
     if (const int number = errno; number != ENOENT) {

@@ -154,6 +154,7 @@ InputFiles SelectDataFiles(const std::string& directory, DirectoryEntries listin
     }
   }
   success_directories.merge(SeparateSideFiles(input, roots));
+  input.has_unread_markers = !inspector.ReadCommitMarkers(directory, locations);
   std::string exclusion;
   std::erase_if(files, [&](const FileInfo& file) {
     auto reason = inspector.FindExclusionReason(file.path());
@@ -299,8 +300,9 @@ void InputFiles::LocateFiles(std::span<FileInfo> selected_files, const AllowedRo
 }
 
 std::vector<InputFiles> ListInputFiles(const std::vector<std::string>& inputs,
-                                       const AllowedRoots& roots) {
-  TableInspector inspector(roots);
+                                       const AllowedRoots& roots,
+                                       const std::function<bool(const std::string&)>& is_unneeded) {
+  TableInspector inspector(roots, is_unneeded);
   std::map<std::string, std::string> locations_by_identity;
   std::vector<InputFiles> results;
   std::vector<arrow::Result<FileInfo>> infos(inputs.size());

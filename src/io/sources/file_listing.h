@@ -3,6 +3,7 @@
 
 #include <arrow/filesystem/filesystem.h>
 
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -28,6 +29,8 @@ struct InputFiles {
   // By location: files of a directory that are missing or still being written, and are not in
   // `files`. Each is an error unless its partition is outside the time window.
   std::map<std::string, Error> incomplete_files;
+  // Commit markers were skipped, so some of the unneeded files may not be live.
+  bool has_unread_markers = false;
 
   // Completes `selected_files`, which are some of `files` or copies of them, and adds their entity
   // tags. Throws as ListInputFiles does.
@@ -39,8 +42,10 @@ struct InputFiles {
 };
 
 // Returns the files of each of `inputs`. Throws kNotFound if an input is missing, and kInvalidInput
-// if it is empty, may hold rows that are not live, or reaches a file by a second path.
-std::vector<InputFiles> ListInputFiles(const std::vector<std::string>& inputs,
-                                       const AllowedRoots& roots);
+// if it is empty, may hold rows that are not live, or reaches a file by a second path. It reads no
+// commit marker for the files of a directory input for which `is_unneeded` is set and true.
+std::vector<InputFiles> ListInputFiles(
+    const std::vector<std::string>& inputs, const AllowedRoots& roots,
+    const std::function<bool(const std::string&)>& is_unneeded = {});
 
 }  // namespace dsgd

@@ -79,14 +79,15 @@ struct PlannedInput {
   std::map<std::string, FileSample> samples;           // By extension.
 };
 
-PlannedInput PlanAndSampleInput(InputFiles& input, const SourceSpec& spec) {
+// Returns nothing if PlanInput does.
+std::optional<PlannedInput> PlanAndSampleInput(InputFiles& input, const SourceSpec& spec) {
   const std::vector<std::string> names = ResolveColumnIndexes(input.table_columns, spec.options);
   for (auto& [location, entry] : input.file_list) {
     entry.mutable_indexed_column_names()->Assign(names.begin(), names.end());
   }
   PlannedInput plan;
   // The states are recorded first, so that a change after the layout was chosen is noticed.
-  plan.layout = PlanInput(input, spec, [&](std::span<const FileInfo> files) {
+  std::optional<InputLayout> layout = PlanInput(input, spec, [&](std::span<const FileInfo> files) {
     std::vector<std::pair<const FileInfo*, SplitDescriptor*>> new_files;
     for (const FileInfo& file : files) {
       const auto [entry, is_new] = plan.descriptors.try_emplace(file.path());
@@ -96,6 +97,8 @@ PlannedInput PlanAndSampleInput(InputFiles& input, const SourceSpec& spec) {
       *new_files[index].second = DescribeFile(*new_files[index].first, input, spec.roots);
     });
   });
+  if (!layout) return std::nullopt;
+  plan.layout = *std::move(layout);
   plan.samples = SampleFiles(input.files, spec.roots);
   return plan;
 }
@@ -213,11 +216,16 @@ int64_t CheckUnchanged(const FileSystemPath& path, const SplitDescriptor& split,
 
 void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_validation,
                             const SourceSpec& spec, InputListing& listing) {
-  std::vector<InputFiles> listed_inputs = ListInputFiles(inputs, spec.roots);
+  std::vector<InputFiles> listed_inputs = ListInputFiles(
+      inputs, spec.roots,
+      [&](const std::string& location) { return IsPartitionOutsideWindow(location, spec); });
   std::vector<PlannedInput> plans(inputs.size());
   RunRequestsInParallel(inputs.size(), [&](size_t index) {
     CheckTableFiles(listed_inputs[index], spec);
-    plans[index] = PlanAndSampleInput(listed_inputs[index], spec);
+    std::optional<PlannedInput> plan;
+    while (!(plan = PlanAndSampleInput(listed_inputs[index], spec)))
+      listed_inputs[index] = std::move(ListInputFiles({inputs[index]}, spec.roots).front());
+    plans[index] = *std::move(plan);
   });
   std::vector<std::string> side_files;
   for (size_t input_index = 0; input_index < inputs.size(); ++input_index) {

@@ -1,5 +1,7 @@
 #include "io/sources/input_plan.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <arrow/buffer.h>
 #include <arrow/util/utf8.h>
 
@@ -34,6 +36,25 @@ LayoutRequest CreateRequest(const InputFiles& input, const FileInfo& file, const
   return {file.path(), spec.options, spec.objective, input.FindListEntry(file.path())};
 }
 
+// Advice about columns would mislead for a text such as a licence beside Parquet files.
+InputLayout DetectCsvLayout(const CsvLayoutDetector& detector, const FileInfo& file,
+                            std::span<const FileInfo> files) {
+  try {
+    return detector.DetectLayout();
+  } catch (const Error& error) {
+    const auto is_parquet = [](const FileInfo& other) { return HasParquetName(other.path()); };
+    const std::string name = absl::AsciiStrToLower(file.base_name());
+    if (error.GetCode() != kInvalid || std::ranges::none_of(files, is_parquet) ||
+        absl::StrContains(name, ".csv") || absl::StrContains(name, ".tsv")) {
+      throw;
+    }
+    throw Error(kInvalid,
+                "{} is beside Parquet files, but is not Parquet and cannot be read as CSV; if it "
+                "has no rows, start its name with '_', and otherwise end it with .csv",
+                file.path());
+  }
+}
+
 InputLayout ChooseInputLayout(const InputFiles& input, std::span<const FileInfo> files,
                               const SourceSpec& spec) {
   const FileInfo& largest = *std::ranges::max_element(files, {}, [](const FileInfo& file) {
@@ -50,7 +71,7 @@ InputLayout ChooseInputLayout(const InputFiles& input, std::span<const FileInfo>
     header = file.ReadTextWindow(0);
     const CsvLayoutDetector detector(header, CreateRequest(input, info, spec));
     if (!detector.HasHeader()) continue;
-    if (detector.HasDataRows()) return detector.DetectLayout();
+    if (detector.HasDataRows()) return DetectCsvLayout(detector, info, files);
     header_file = &info;
     break;
   }
@@ -63,7 +84,7 @@ InputLayout ChooseInputLayout(const InputFiles& input, std::span<const FileInfo>
     return CsvLayoutDetector(header + head, CreateRequest(input, *header_file, spec))
         .DetectLayout();
   }
-  return IsBlankText(head) ? InputLayout() : detector.DetectLayout();
+  return IsBlankText(head) ? InputLayout() : DetectCsvLayout(detector, largest, files);
 }
 
 void RefuseIncompleteFiles(const InputFiles& input, const AllowedRoots& roots) {
@@ -143,7 +164,16 @@ void CheckExcludedHeaders(const InputFiles& input, std::span<const FileInfo> sel
 
 }  // namespace
 
-InputLayout PlanInput(InputFiles& input, const SourceSpec& spec, const FileRecorder& record_files) {
+bool IsPartitionOutsideWindow(const std::string& location, const SourceSpec& spec) {
+  const InputOptions& options = spec.options;
+  if (!options.time_column) return false;
+  const auto key = FindPartitionValue({location, options, spec.objective}, *options.time_column);
+  const auto time = TimeParser(options.time_format).ParseText(key.value_or(""));
+  return time && !TimeWindow::FromOptions(options).Contains(*time);
+}
+
+std::optional<InputLayout> PlanInput(InputFiles& input, const SourceSpec& spec,
+                                     const FileRecorder& record_files) {
   const auto prepare_files = [&](std::span<FileInfo> files) {
     input.LocateFiles(files, spec.roots);
     record_files(files);
@@ -168,6 +198,13 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec, const FileRecor
     const auto time = key_parser.ParseText(keys[index]);
     if (!time || window.Contains(*time)) selected_files.push_back(files[index]);
   }
+  const auto is_skipped = [&](const FileInfo& file) {
+    return IsPartitionOutsideWindow(file.path(), spec);
+  };
+  if (input.has_unread_markers &&
+      (selected_files.empty() || std::ranges::any_of(selected_files, is_skipped))) {
+    return std::nullopt;
+  }
   InputLayout layout = ChooseInputLayout(
       input, prepare_files(selected_files.empty() ? files : selected_files), spec);
   // A column takes precedence over a partition key of the same name.
@@ -177,6 +214,7 @@ InputLayout PlanInput(InputFiles& input, const SourceSpec& spec, const FileRecor
     files = std::move(selected_files);
     EraseIncompleteFiles(input, spec, window, key_parser);
   } else {
+    if (input.has_unread_markers) return std::nullopt;
     // The key is the start of a partition, whose rows may be later.
     EraseIncompleteFiles(input, spec, {.until = window.until}, key_parser);
     prepare_files(files);

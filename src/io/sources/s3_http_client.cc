@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <optional>
 #include <string_view>
 
@@ -26,8 +27,14 @@ constexpr std::array kTransientStatuses = {408, 429, 500, 502, 503, 504};
 constexpr std::array kTransientCodes = {"RequestTimeout", "OperationAborted",
                                         "ConditionalRequestConflict"};
 
+// A read that receives nothing for this long is retried, well before its worker counts as hung. The
+// retry has the client's longer timeout, since the server may just be slow.
+constexpr std::chrono::seconds kFirstStallTimeout(10);
+
 // A request runs entirely on the thread that makes it.
 thread_local bool has_complete_headers = false;
+thread_local bool has_short_timeout = false;
+thread_local bool has_stalled = false;  // Since the last complete reply.
 thread_local std::optional<std::string> copy_target_entity_tag;
 thread_local std::map<std::string, std::string>* listed_entity_tags = nullptr;
 
@@ -153,12 +160,21 @@ class VerifyingHttpClient : public aws_http::CurlHttpClient {
     int64_t body_size = 0;
     // This replaces Arrow's only handler, which looks for an <Error> in the result of an upload.
     // That one would still report the error after the SDK's retry has succeeded.
-    request->SetDataReceivedEventHandler(
-        [&](const auto*, auto*, int64_t size) { body_size += size; });
+    request->SetDataReceivedEventHandler([&](const auto*, auto*, int64_t size) {
+      body_size += size;
+      CountArrowCall();
+    });
     has_complete_headers = false;
+    has_short_timeout = !has_stalled && (request->GetMethod() == aws_http::HttpMethod::HTTP_GET ||
+                                         request->GetMethod() == aws_http::HttpMethod::HTTP_HEAD);
+    const auto start_time = std::chrono::steady_clock::now();
     auto response = CurlHttpClient::MakeRequest(request, read_limiter, write_limiter);
     request->SetDataReceivedEventHandler(nullptr);
-    if (has_complete_headers) CountArrowCall();  // A throttled read is not a hung one.
+    const bool is_first_stall = has_short_timeout && response->HasClientError() &&
+                                std::chrono::steady_clock::now() - start_time >= kFirstStallTimeout;
+    has_stalled = response->HasClientError() && (has_stalled || is_first_stall);
+    // A throttled read is not a hung one, and the retry of a stalled one gets the full time.
+    if (has_complete_headers || is_first_stall) CountArrowCall();
     if (!response->HasClientError()) VerifyReply(*request, *response, body_size);
     return response;
   }
@@ -167,6 +183,8 @@ class VerifyingHttpClient : public aws_http::CurlHttpClient {
   void OverrideOptionsOnConnectionHandle(CURL* handle) const override {
     curl_easy_setopt(handle, CURLOPT_DEBUGFUNCTION, TraceReplyHeaders);
     curl_easy_setopt(handle, CURLOPT_VERBOSE, 1L);
+    if (has_short_timeout)
+      curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kFirstStallTimeout.count());
   }
 };
 

@@ -257,6 +257,29 @@ std::shared_ptr<TableInspector::SinkLog> TableInspector::InspectAncestors(
   return enclosing_sinks_[directory] = sink;
 }
 
+bool TableInspector::ReadCommitMarkers(const std::string& directory,
+                                       const std::set<std::string>& locations) {
+  bool is_complete = true;
+  std::vector<std::pair<const std::string, std::string>*> markers;
+  for (const std::string& location : locations) {
+    const std::string parent = GetParent(location);
+    if (!GetName(location).starts_with(kCommitMarkerPrefix) || transactions_.contains(parent) ||
+        IsHidden(std::string_view(parent).substr(directory.size()))) {
+      continue;
+    }
+    if (is_unneeded_ && is_unneeded_(location)) {
+      skipped_directories_.insert(parent);
+      is_complete = false;
+    } else {
+      markers.push_back(&*marker_contents_.try_emplace(location).first);
+    }
+  }
+  RunRequestsInParallel(markers.size(), [&](size_t index) {
+    markers[index]->second = ReadWholeFile(markers[index]->first, roots_);
+  });
+  return is_complete;
+}
+
 const TableInspector::Transactions& TableInspector::ReadTransactions(const std::string& directory) {
   const auto [entry, is_new] = transactions_.try_emplace(directory);
   Transactions& transactions = entry->second;
@@ -273,7 +296,9 @@ const TableInspector::Transactions& TableInspector::ReadTransactions(const std::
     } else if (name.starts_with(kCommitMarkerPrefix)) {
       const std::string location = fmt::format("{}/{}", directory, name);
       try {
-        const Json changes = ParseJsonText(ReadWholeFile(location, roots_));
+        const auto content = marker_contents_.extract(location);
+        const Json changes =
+            ParseJsonText(content ? content.mapped() : ReadWholeFile(location, roots_));
         transactions.added_names[name.substr(kCommitMarkerPrefix.size())] =
             changes.at("added").get<Names>();
         transactions.removed_names.merge(changes.value("removed", Names()));
@@ -297,6 +322,7 @@ std::optional<std::string> TableInspector::FindTransactionExclusionReason(
   if (id.empty() && !name.starts_with("part-") && !listed_markers_.contains(directory)) {
     return std::nullopt;
   }
+  if (skipped_directories_.contains(directory)) return std::nullopt;
   const Transactions& transactions = ReadTransactions(directory);
   if (transactions.removed_names.contains(name)) return "a Databricks transaction removed it";
   if (id.empty() && !transactions.uncommitted_ids.empty()) {
@@ -374,6 +400,7 @@ std::vector<std::string> TableInspector::ListMissingFiles(const std::string& dir
     const std::string name = GetName(location);
     if (!name.starts_with(kCommitMarkerPrefix)) continue;
     const std::string parent = GetParent(location);
+    if (skipped_directories_.contains(parent)) continue;
     if (IsHidden(std::string_view(parent).substr(directory.size()))) continue;
     const Transactions& transactions = ReadTransactions(parent);
     const auto added = transactions.added_names.find(name.substr(kCommitMarkerPrefix.size()));

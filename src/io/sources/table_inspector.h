@@ -2,6 +2,7 @@
 // writers that commit by means of marker files (docs/input.md).
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -26,10 +27,17 @@ std::optional<Error> FindUnfinishedWriteError(const std::string& location);
 // root of a file's table. All locations are absolute and have no trailing slash.
 class TableInspector {
  public:
-  explicit TableInspector(AllowedRoots roots) : roots_(std::move(roots)) {}
+  // `is_unneeded` is as in ListInputFiles.
+  TableInspector(AllowedRoots roots, std::function<bool(const std::string&)> is_unneeded)
+      : roots_(std::move(roots)), is_unneeded_(std::move(is_unneeded)) {}
 
   // Records an entry of a directory whose other entries are all recorded too. This saves requests.
   void AddListedEntry(std::string_view location);
+
+  // Reads the Databricks commit markers among `locations`, the entries below `directory`, in
+  // parallel. Returns false if it has skipped the directories of unneeded ones, whose files then
+  // all count as committed.
+  bool ReadCommitMarkers(const std::string& directory, const std::set<std::string>& locations);
 
   // Returns why the file at `location` is not part of its directory's committed data, or nothing if
   // it is. Throws kInvalidInput if that cannot be decided, as in a Delta, Iceberg, Hudi or Hive
@@ -80,6 +88,9 @@ class TableInspector {
   std::optional<std::string> FindTransactionExclusionReason(const std::string& location);
 
   const AllowedRoots roots_;
+  const std::function<bool(const std::string&)> is_unneeded_;
+  std::map<std::string, std::string> marker_contents_;        // By location, until they are parsed.
+  Names skipped_directories_;                                 // By ReadCommitMarkers.
   std::map<std::string, Names, std::less<>> listed_markers_;  // The maps' keys are directories.
   std::map<std::string, std::shared_ptr<SinkLog>> enclosing_sinks_;
   std::map<std::string, Transactions> transactions_;

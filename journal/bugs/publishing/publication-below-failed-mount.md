@@ -1,0 +1,16 @@
+# A publication went to the local disk below a failed mount
+
+**Found by** an independent reviewer (a language model), by reading.
+
+**Cause.** A bare mount point is an ordinary directory. Workers on several hosts already fail, since they do not see each other's staging directory.
+
+**Fix.** Every check of a publication's directory compares `/etc/fstab` with the mounted file systems. Only network file systems count, since machine images often list a disk for `/mnt` that the instance lacks.
+
+| Option | Why not |
+|---|---|
+| Refuse a root that lacks the `latest.json` of an earlier publication | It misses the first one and fixed locations, and refuses a root that was emptied on purpose |
+| Remember each allowed root's file system | A node that first starts without the mount learns the wrong one, and a planned change needs a reset |
+
+**What remains.** A mount by hand or by a systemd unit leaves no evidence in that file. A test cannot tell its mount point from any directory, so there is no expected failure.
+
+**Test.** `test_nothing_is_published_below_a_failed_network_mount`, with a replaced table. No real mount was failed.
