@@ -73,7 +73,7 @@ a slow one's part. The aim of 1.25 times with a quarter of the workers at half s
 
 | Option | Why not |
 |---|---|
-| The next pass starts when two replicas of each segment have finished | It is the way to hide bursts, and was not built. Servers would retain the columns of earlier passes, and visits would train on blocks that are not finished in the sense of P4. A host that stays slow never catches up, and the commit needs its copy |
+| The next pass starts when two replicas of each segment have finished | Built later, with one replica: see [late replicas](late-replicas.md) |
 | Drop the slow replica and let the commit make its copy | It saves 10 s per user epoch for 4 to 10 s once, but it spends one of the two tolerated failures |
 
 We checked that jobs with waves and visits still teach the speeds. Of 8 local workers on four shared CPUs, two were stopped for half of the time, which made them about 1.3 times as busy as the others. Their factors were 0.96, 0.84 and 0.87 after three jobs of 12 to 17 s

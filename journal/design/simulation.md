@@ -8,7 +8,7 @@ up to 20 faults, most of them fired by a protocol event.
     DSGD_SIMULATION_SEEDS=0-9999 ctest --test-dir build/release -j8 -R SeedRange
     DSGD_SIMULATION_SEEDS=1345 build/release/simulation_test --gtest_filter='Parts/*/0'   # with its log
 
-Seeds from 100,000 on add link faults, and those from 200,000 on also [preemptions](handover.md#tests). Those from 300,000 on train only plays, for [item epochs](visits.md#tests), and those from 600,000 on [defer repairs](late-repairs.md#tests).
+Seeds from 100,000 on add link faults, and those from 200,000 on also [preemptions](handover.md#tests). Those from 300,000 on train only plays, for [item epochs](visits.md#tests), those from 500,000 to 599,999 have [late replicas](late-replicas.md#tests), and those from 600,000 on [defer repairs](late-repairs.md#tests).
 
 ## How the checks avoid trusting the product
 

@@ -82,7 +82,7 @@ Waves hide a slow worker only while its links take longer than its arithmetic. W
 | Option | Why not |
 |---|---|
 | A replica that is behind copies finished stripes | Calculated, not built. A user has 288 bytes, which cost 2,300 core-ns on a real link, and its 62 plays cost about 1,000 to solve. No stripe is finished before its source's last wave. The copy would also not be an independent digest |
-| The next pass starts once one replica of each segment has finished | It would let a slow worker catch up later, and is the way to 1.14. Servers would retain earlier passes' columns, and an epoch would commit after the next has begun. Not built |
+| The next pass starts once one replica of each segment has finished | It would let a slow worker catch up later, and is the way to 1.14. [Built later](late-replicas.md) |
 
 ## A bug that waves exposed
 

@@ -15,6 +15,11 @@ namespace dsgd {
 
 using Placement = proto::job::Placement;
 using Member = proto::job::Member;
+using PassLag = proto::job::PassLag;
+
+inline bool IsLateNode(const PassLag& lag, uint32_t node) {
+  return std::ranges::binary_search(lag.late_nodes(), node);
+}
 
 // Orders the attempts of all jobs.
 inline std::pair<uint64_t, uint64_t> GetRunOrder(const proto::job::RunId& run) {

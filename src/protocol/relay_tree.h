@@ -21,6 +21,15 @@ inline size_t CountRelayChildren(uint32_t segment, uint32_t segment_count) {
   return ListTreeChildren(segment + 1, segment_count + 1).size();
 }
 
+// Returns the node that reports the ledger of `segment`, ranks it and sums its subtree: the first
+// in-sync member that is not late, or else the owner.
+inline uint32_t GetReporter(const Placement& placement, const PassLag& lag, uint32_t segment) {
+  for (const Member& member : placement.segments(static_cast<int>(segment)).members()) {
+    if (member.stage() == Member::IN_SYNC && !IsLateNode(lag, member.node())) return member.node();
+  }
+  return GetOwner(placement, segment);
+}
+
 // Returns the nodes that are members of a segment, in ascending order.
 inline std::vector<uint32_t> ListMemberNodes(const Placement& placement) {
   std::vector<uint32_t> nodes;

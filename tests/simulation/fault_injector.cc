@@ -38,7 +38,18 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const StoreHistory& hist
       clients_(clients),
       record_(record) {}
 
+void FaultInjector::StartSlowBurst() {
+  for (const std::string& worker : cluster_.worker_names) {
+    if (!cluster_.IsRunning(worker)) continue;
+    DelayTasks(worker,
+               simulator_.DrawBool(0.25) ? kMaxSlowTaskDelay : cluster_.scenario.max_task_delay);
+  }
+  simulator_.Schedule(simulator_.GetTime() + simulator_.DrawDuration(6s),
+                      scope_.Bind([this] { StartSlowBurst(); }));
+}
+
 void FaultInjector::Start() {
+  if (cluster_.scenario.has_slow_bursts) StartSlowBurst();
   for (const FaultPlan& fault : cluster_.scenario.faults) {
     if (fault.trigger != Trigger::kRandomTime) {
       pending_faults_.push_back(fault);
@@ -87,6 +98,11 @@ void FaultInjector::PauseFor(const std::string& worker, Duration duration) {
   has_injected_fault_ = true;
   AddWorkerFailures({worker}, simulator_.GetTime() + duration);
   Pause(worker, simulator_.GetTime() + duration);
+}
+
+void FaultInjector::DelayTasks(const std::string& worker, Duration max_delay) {
+  has_injected_fault_ = true;
+  cluster_.FindProcess(worker)->loop.SetMaxTaskDelay(max_delay);
 }
 
 void FaultInjector::DelayLinks(const std::string& worker, Duration delay) {

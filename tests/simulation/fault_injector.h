@@ -48,6 +48,8 @@ class FaultInjector {
   // Kills the worker, and starts it at once with an empty disk.
   void ReplaceWorker(const std::string& worker);
   void AddWorker();
+  // Sets the longest delay of each task that `worker` submits from now on.
+  void DelayTasks(const std::string& worker, Duration max_delay);
   // Delays every packet that `worker` sends from now on.
   void DelayLinks(const std::string& worker, Duration delay);
 
@@ -64,6 +66,7 @@ class FaultInjector {
  private:
   using Names = std::vector<std::string>;
 
+  void StartSlowBurst();
   void Fire(FaultPlan fault, const std::string& name);
   // These return false if the fault cannot be injected now.
   bool Inject(FaultKind kind, const std::string& worker);

@@ -75,7 +75,8 @@ void BugPlanter::ChangePeerMessage(const Address& receiver, Packet& packet) {
 }
 
 void BugPlanter::ChangeReport(proto::job::Report& report) {
-  if (report.has_pass_report()) report.mutable_pass_report()->set_digest(0);
+  if (report.has_pass_report())
+    std::ranges::fill(*report.mutable_pass_report()->mutable_digests(), 0);
   if (report.has_saved_shards()) {
     proto::job::SavedShards& shards = *report.mutable_saved_shards();
     shards = first_shards_

@@ -168,6 +168,15 @@ std::vector<double> DrawCpuCounts(uint64_t seed) {
   return counts;
 }
 
+void AddSlowBursts(Simulator& simulator, Scenario& scenario) {
+  scenario.has_slow_bursts = true;
+  scenario.max_task_delay = std::min<Duration>(scenario.max_task_delay, 10ms);
+  if (simulator.DrawBool(0.3)) scenario.reported_send_rate = 1e3F;
+  for (JobPlan& job : scenario.jobs) {
+    if (simulator.DrawBool(0.8)) job.request.checkpoint_interval_seconds = 60;
+  }
+}
+
 }  // namespace
 
 Scenario Scenario::Draw(Simulator& simulator, uint64_t seed) {
@@ -195,6 +204,8 @@ Scenario Scenario::Draw(Simulator& simulator, uint64_t seed) {
   scenario.column_part_count = 1 + job_seed / 4 % 3;
   scenario.cpu_counts = DrawCpuCounts(job_seed);
   if (job_seed % 4 < 2) scenario.relay_group_count = 1 + job_seed % 4;
+  if (seed >= kFirstSlowBurstSeed && seed < kFirstSlowRepairSeed)
+    AddSlowBursts(simulator, scenario);
   if (seed >= kFirstSlowRepairSeed)
     scenario.reported_send_rate = DrawElement(simulator, std::array{1e2F, 1e3F, 1e4F});
   return scenario;

@@ -88,6 +88,9 @@ inline constexpr uint64_t kFirstLinkFaultSeed = 100'000;
 inline constexpr uint64_t kFirstPreemptionSeed = 200'000;
 // From this seed on, every job trains plays, and some clusters are larger.
 inline constexpr uint64_t kFirstPlaysSeed = 300'000;
+// From this seed to the next range, every job has visits, a changing quarter of the workers is
+// slow, and faults are aimed at the times with late replicas.
+inline constexpr uint64_t kFirstSlowBurstSeed = 500'000;
 // From this seed on, the coordinator also expects repairs to be as slow as in a large job.
 inline constexpr uint64_t kFirstSlowRepairSeed = 600'000;
 // From this seed on, there are more jobs, with priorities. The ranges above repeat after it.
@@ -137,6 +140,7 @@ struct Scenario {
   std::map<std::string, std::shared_ptr<const InputSource>> inputs;  // By path.
   std::vector<FaultPlan> faults;
   bool targets_item_epochs = false;  // Only visits signal Trigger::kMidPass.
+  bool has_slow_bursts = false;      // Trigger::kMidPass is signalled only while a replica is late.
   bool truncates_rows = false;       // kRowBitFlip removes a byte from the parcel instead.
   bool limits_failures = true;       // A fault waits while it would be a third overlapping failure.
 };

@@ -141,7 +141,7 @@ class Simulation {
     if (change.previous_state) {
       const proto::run::RunState& state = history_.state;
       spdlog::debug("stored: pass {}, {}", state.next_pass(), DescribePlacement(state.placement()));
-      if (change.epoch) faults_.Signal(Trigger::kBarrier, "");
+      if (!change.epochs.empty()) faults_.Signal(Trigger::kBarrier, "");
       if (state.timer() == proto::run::RunState::COMMIT) faults_.Signal(Trigger::kCommit, "");
     }
     failures_.Update();

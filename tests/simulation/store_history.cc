@@ -220,7 +220,7 @@ StoreChange StoreHistory::Apply(const std::vector<MetaWrite>& writes, Simulation
     } else if (write.key.starts_with("catalog/candidates/")) {
       ApplyCandidate(*this, write, models);
     } else if (write.value && write.key.starts_with("archive/ledgers/")) {
-      change.epoch = ParseProto<proto::run::EpochRecord>(*write.value);
+      change.epochs.push_back(ParseProto<proto::run::EpochRecord>(*write.value));
     } else if (write.value && write.key.starts_with("catalog/queue/")) {
       const Json json = Json::parse(*write.value);
       jobs[json.at("job_id")].request = json.at("request");

@@ -47,7 +47,7 @@ struct StoreChange {
   std::optional<proto::run::RunState> previous_state;  // Set if the run's state was written.
   // Set instead if the run was suspended: its last state before that.
   std::optional<proto::run::RunState> state_before_suspension;
-  std::optional<proto::run::EpochRecord> epoch;
+  std::vector<proto::run::EpochRecord> epochs;
   const StoredVersion* version = nullptr;  // The version or the candidate of the finished job.
   const StoredVersion* promoted_version = nullptr;
   std::string finished_job_id;

@@ -163,6 +163,16 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
     record_.Require(event.computed_sub_epochs[index] >= position.GetSubEpochs(event.pass, index),
                     "P3: segment {} on {} repeats a block", event.segment, name);
   }
+  const bool is_snapshot =
+      !event.is_owner && std::ranges::equal(event.previous_sub_epochs, event.computed_sub_epochs);
+  if (position.pass && position.pass < event.pass && !is_snapshot) {
+    record_.Require(position.pass == event.pass - 1 &&
+                        std::ranges::min(position.finished_sub_epochs) == event.grid.size,
+                    "P3: segment {} on {} skips blocks before pass {}", event.segment, name,
+                    event.pass);
+  }
+  if (cluster_.scenario.has_slow_bursts && event.pass < run.passes.rbegin()->first)
+    faults_.Signal(Trigger::kMidPass, name, 30);
   if (event.is_owner && event.rotates) CheckSupersededOwner(name, run, event, position);
   // A promoted standby also traces the blocks that it computed earlier.
   const bool has_new_blocks =
@@ -170,8 +180,6 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
       !std::ranges::equal(position.finished_sub_epochs, event.computed_sub_epochs);
   position = {event.pass, {event.computed_sub_epochs.begin(), event.computed_sub_epochs.end()}};
   const PassSpec& pass = run.passes.at(event.pass);
-  const bool is_snapshot =
-      !event.is_owner && std::ranges::equal(event.previous_sub_epochs, event.computed_sub_epochs);
   const auto sent = run.snapshot_generations.extract({event.segment, name});
   if (is_snapshot && sent && sent.mapped() < event.generation)
     record_.CountPath("snapshot installed in a later generation");
@@ -197,7 +205,8 @@ void TraceChecker::ObserveProgress(const std::string& name, const ProgressEvent&
         name, order, *placement, event.segment,
         {event.pass, {event.finished_sub_epochs.begin(), event.finished_sub_epochs.end()}});
   }
-  if (!cluster_.scenario.targets_item_epochs) faults_.Signal(Trigger::kMidPass, name);
+  if (!cluster_.scenario.targets_item_epochs && !cluster_.scenario.has_slow_bursts)
+    faults_.Signal(Trigger::kMidPass, name);
 }
 
 void TraceChecker::CheckLease(const std::string& name) {
@@ -220,6 +229,19 @@ void TraceChecker::ObserveVisit(const std::string& name, const VisitEvent& event
       run.started_sub_epochs,
       (run.passes.at(event.pass).trained_epoch - 1) * event.grid.size + event.end_position);
   CheckLease(name);
+  const Placement& placement = *history_.FindPlacement(order, event.generation);
+  const proto::job::Node& node = GetNode(placement, FindNode(placement, name).value());
+  // The first pass of an attempt restores its rows.
+  for (uint32_t position = event.position;
+       position < event.audit_end_position && run.passes.contains(event.pass - 1); ++position) {
+    const uint32_t segment =
+        event.grid.GetSegment((event.part.column + position) % event.grid.size);
+    record_.Require(run.workers[node.incarnation()].replicas[segment].position.pass >= event.pass ||
+                        GetLagTrace(order).has_finished(node, segment, event.pass - 1),
+                    "P3: {} trains segment {} before it has finished pass {}", name, segment,
+                    event.pass - 1);
+  }
+  if (cluster_.scenario.has_slow_bursts && history_.state.uncommitted_passes().empty()) return;
   faults_.Signal(Trigger::kMidPass, name, cluster_.scenario.targets_item_epochs ? 20 : 4);
 }
 
@@ -341,6 +363,8 @@ void TraceChecker::ObserveReport(const std::string& sender, const Packet& packet
   if (report.has_column_inventory())
     visits_.ObserveInventory(sender, order, report.column_inventory());
   if (report.has_pass_spec()) record_.CountPath("pass definition fetched from a worker");
+  if (report.has_pass_spec() && !history_.state.uncommitted_passes().empty())
+    record_.CountPath("new leader with late replicas");
   if (!report.has_saved_shards()) return;
   const bool is_final = runs_[order].passes.at(report.saved_shards().pass()).is_final;
   faults_.Signal(is_final ? Trigger::kCommit : Trigger::kCheckpoint, sender);
@@ -370,6 +394,10 @@ void TraceChecker::ObservePeerMessage(const std::string& sender, const std::stri
   if (const std::optional<uint32_t> node = FindNode(*placement, receiver)) {
     waves_.ObserveMessage(message, packet.attachments.size(), *node, *placement, runs_[order].grid,
                           faults_.HasInjectedFault());
+  }
+  if (message.has_snapshot() && GetRunOrder(history_.state.run()) == order &&
+      history_.state.placement().generation() == message.generation()) {
+    CheckSnapshotLag(history_.state, message.snapshot(), GetLagTrace(order), record_);
   }
   if (const auto& progress = message.snapshot().progress(); progress.has_pass()) {
     record_.CountPath("snapshot sent");
@@ -542,7 +570,7 @@ void TraceChecker::ObserveChange(const StoreChange& change) {
                   "the stored progress has {} bytes", state.progress_json().size());
   if (history_.IsTraining()) last_training_state_ = state;
   CheckNewStandbys(previous.placement(), state);
-  if (change.epoch) CheckEpoch(*change.epoch, state.next_pass() - 1);
+  if (!IsBeforeTraining(state)) CheckCommittedPasses(change);
   if (state.checkpoint().pass() > previous.checkpoint().pass()) record_.CountPath("checkpoint");
   if (state.phase() == RunState::WAITING && previous.phase() != RunState::WAITING)
     CheckRestart(previous);
@@ -605,6 +633,7 @@ bool TraceChecker::IsCheckpointUnavailable(const proto::run::Checkpoint& checkpo
 }
 
 void TraceChecker::CheckRestart(const RunState& previous) {
+  if (!previous.uncommitted_passes().empty()) record_.CountPath("restart with late replicas");
   if (faults_.TakeRowCorruption()) return record_.CountPath("restart after a digest mismatch");
   const size_t failure_count = failures_.CountWorkerFailures();
   if (runs_[GetRunOrder(previous.run())].passes.empty()) {
@@ -632,6 +661,32 @@ void TraceChecker::CheckRestart(const RunState& previous) {
       failure_count + failures_.CountExcludedPeers() >= failures_.GetExpectedReplicaCount(),
       "P4: training restarts after {} failures, with {} replicas expected", failure_count,
       failures_.GetExpectedReplicaCount());
+}
+
+LagTrace TraceChecker::GetLagTrace(const RunOrder& order) {
+  Run& run = runs_[order];
+  return {run.passes, [&run](const proto::job::Node& node, uint32_t segment, uint32_t pass) {
+            const Position& position = run.workers[node.incarnation()].replicas[segment].position;
+            return position.pass > pass ||
+                   (position.pass == pass &&
+                    std::ranges::min(position.finished_sub_epochs) == run.grid.size);
+          }};
+}
+
+void TraceChecker::CheckCommittedPasses(const StoreChange& change) {
+  const RunState& state = history_.state;
+  const LagTrace trace = GetLagTrace(GetRunOrder(state.run()));
+  CheckEndedPasses(*change.previous_state, state, trace, record_);
+  std::vector<uint32_t> passes;
+  for (uint32_t pass = GetFirstUncommittedPass(*change.previous_state);
+       pass < GetFirstUncommittedPass(state); ++pass) {
+    const PassSpec& spec = trace.passes.at(pass);
+    if (spec.trained_epoch > 0 || spec.initialization_pass > 0) passes.push_back(pass);
+  }
+  record_.Require(passes.size() == change.epochs.size(), "P3: {} epochs commit with {} ledgers",
+                  passes.size(), change.epochs.size());
+  for (size_t index = 0; index < std::min(passes.size(), change.epochs.size()); ++index)
+    CheckEpoch(change.epochs[index], passes[index]);
 }
 
 void TraceChecker::CheckEpoch(const proto::run::EpochRecord& epoch, uint32_t pass) {

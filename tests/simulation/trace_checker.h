@@ -12,6 +12,7 @@
 #include "model/pass.h"
 #include "simulation/cluster.h"
 #include "simulation/fault_injector.h"
+#include "simulation/lag_checker.h"
 #include "simulation/store_history.h"
 #include "simulation/visit_checker.h"
 #include "simulation/wave_checker.h"
@@ -122,6 +123,8 @@ class TraceChecker {
   void CheckNewStandbys(const Placement& previous, const proto::run::RunState& state);
   bool IsCheckpointUnavailable(const proto::run::Checkpoint& checkpoint) const;
   void CheckRestart(const proto::run::RunState& previous);
+  LagTrace GetLagTrace(const RunOrder& order);
+  void CheckCommittedPasses(const StoreChange& change);
   void CheckEpoch(const proto::run::EpochRecord& epoch, uint32_t pass);
 
   SimulatedCluster& cluster_;

@@ -187,8 +187,24 @@ class JobRun::State {
             attempt_->fetched_blobs.HaveVersionShardsChanged(state_));
   }
 
+  // Whether every replica has the rows at the start of `spec`, and waits there.
+  bool AreReplicasAtStart(const PassSpec& spec) const {
+    return attempt_->passes.IsUnstarted(spec) && state_.uncommitted_passes().empty();
+  }
+
+  // A replica reports the shards of a checkpoint before it runs the pass, whose end must follow
+  // that.
+  LagPermission GetLagPermission() const {
+    return {.may_end_early = !is_suspension_requested_ &&
+                             !attempt_->controller.IsAwaitingSegments() &&
+                             checkpointer_.GetSavedPass() != attempt_->passes.GetPass()->spec.index,
+            .is_checkpoint_due = [this](const PassSpec& next) {
+              return checkpointer_.IsCheckpointDue(next, GetTime());
+            }};
+  }
+
   bool ShouldHoldPass(const PassSpec& spec) const {
-    return is_suspension_requested_ && CanCheckpoint(spec) && attempt_->passes.IsUnstarted(spec) &&
+    return is_suspension_requested_ && CanCheckpoint(spec) && AreReplicasAtStart(spec) &&
            !IsSuspensionRefused();
   }
 
@@ -363,7 +379,9 @@ class JobRun::State {
         Apply(*held_pass);
     } else if (!ApplyStep(checkpointer_.PlanStep(state_, passes.GetPass()->spec, GetTime())) &&
                !blobs_.HasUrgentHandover()) {
-      ApplyStep(passes.CheckBarrier(state_));
+      const LagPermission permission = GetLagPermission();
+      if (passes.UpdateLag(state_, permission, GetTime())) Broadcast(MakeLagCommand());
+      ApplyStep(passes.CheckBarrier(state_, permission, GetInstant().unix_ms));
     }
   }
 
@@ -428,7 +446,9 @@ class JobRun::State {
       return Apply(
           AttemptEnd{"its training does not fit beside a transfer", AttemptEnd::kTransferMemory});
     }
-    const Placement& next = step.state.placement();
+    Placement& next = *step.state.mutable_placement();
+    if (!state_.uncommitted_passes().empty())
+      next.set_last_uncommitted_pass(state_.next_pass() - 1);
     for (const auto& move :
          next.slot_moves() | std::views::drop(state_.placement().slot_moves_size())) {
       spdlog::warn("job {}: {} takes over ingest slot {}", spec_->job_id,
@@ -468,31 +488,23 @@ class JobRun::State {
       attempt_->checks = spec_->gate.CheckModel(
           ParseSummary(state_), DescribeProgress(spec_->options, step.spec), attempt_->comparison);
     }
-    checkpointer_.StartPass(state_, step.spec, step.encoded_spec,
-                            attempt_->passes.IsUnstarted(step.spec), GetInstant());
-    if (step.spec.index == state_.next_pass()) SetProgress(state_, spec_->options, step.spec);
+    checkpointer_.StartPass(state_, step.spec, step.encoded_spec, AreReplicasAtStart(step.spec),
+                            GetInstant());
+    if (step.spec.index == GetFirstUncommittedPass(state_))
+      SetProgress(state_, spec_->options, step.spec);
     spdlog::info("job {}: pass {} starts, with a definition of {} bytes", spec_->job_id,
                  step.spec.index, step.encoded_spec.size());
-    attempt_->passes.SetPass(std::move(step), GetTime());
+    attempt_->passes.SetPass(state_, std::move(step), GetTime());
     Broadcast(MakePassCommand());
   }
 
   void Apply(FinishedPass step) {
     const auto next = std::make_shared<PassRelease>();
-    const auto commit = [this, next,
-                         writes = std::move(step.writes)](const std::optional<Error>& error) {
-      if (error) return Apply(JobFailure{error->what()});
-      const bool is_new = next->spec.index > state_.next_pass();
-      CommitState(CommitPass(state_, spec_->options, attempt_->passes.GetPass()->spec, next->spec,
-                             GetInstant().unix_ms),
-                  writes, [this, next, is_new] {
-                    if (ShouldHoldPass(next->spec)) return HoldPass(std::move(*next));
-                    if (is_new && next->spec.solved_side == Side::kItems) {
-                      attempt_->cuts.StartPass(state_.placement(), next->spec.index);
-                      Broadcast(MakeCutCommand());
-                    }
-                    Apply(std::move(*next));
-                  });
+    const auto on_planned = [this, next](const std::optional<Error>& error) {
+      using Result = std::variant<PassRelease, Error>;
+      attempt_->passes.SetNextPass(state_, error ? Result(*error) : Result(std::move(*next)));
+      is_busy_ = false;
+      ScheduleAdvance();
     };
     is_busy_ = true;
     RunInBackground(
@@ -501,7 +513,25 @@ class JobRun::State {
           next->spec = PlanNextPass(spec, summary, finished);
           next->encoded_spec = next->spec.Encode();
         },
-        scope_.Bind(commit));
+        scope_.Bind(on_planned));
+  }
+
+  void Apply(PassTransition step) {
+    const bool is_new = step.state.next_pass() > state_.next_pass();
+    if (GetFirstUncommittedPass(step.state) > GetFirstUncommittedPass(state_)) {
+      spdlog::debug("job {}: the passes before {} commit", spec_->job_id,
+                    GetFirstUncommittedPass(step.state));
+    }
+    CommitState(std::move(step.state), std::move(step.writes),
+                [this, next = std::move(step.next), is_new] {
+                  if (!next) return;
+                  if (ShouldHoldPass(next->spec)) return HoldPass(*next);
+                  if (is_new && next->spec.solved_side == Side::kItems) {
+                    attempt_->cuts.StartPass(state_.placement(), next->spec.index);
+                    Broadcast(MakeCutCommand());
+                  }
+                  Apply(*next);
+                });
   }
 
   void Apply(NewCheckpoint step) {
@@ -584,7 +614,14 @@ class JobRun::State {
     const PassRelease& pass = *attempt_->passes.GetPass();
     Command command;
     command.set_is_checkpoint(checkpointer_.GetSavedPass() == pass.spec.index);
+    *command.mutable_lag() = attempt_->passes.GetLag();
     return MakeCommand(state_, Command::START_PASS, pass.encoded_spec, std::move(command));
+  }
+
+  Packet MakeLagCommand() const {
+    Command command;
+    *command.mutable_lag() = attempt_->passes.GetLag();
+    return MakeCommand(state_, Command::SET_LAG, {}, std::move(command));
   }
 
   Packet MakeSaveCommand() const {

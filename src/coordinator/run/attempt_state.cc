@@ -20,6 +20,7 @@ constexpr uint32_t kMaxStallCount = 3;
 void ClearAttempt(RunState& state, uint32_t uncommitted_sub_epochs) {
   state.set_phase(RunState::WAITING);
   state.clear_ring();
+  state.clear_uncommitted_passes();
   state.mutable_placement()->clear_segments();
   state.set_finished_sub_epochs(uint64_t{state.epochs_committed()} * ParseSummary(state).grid_size +
                                 uncommitted_sub_epochs);

@@ -47,12 +47,10 @@ void Checkpointer::ResetToState(const RunState& state) {
 void Checkpointer::StartPass(const RunState& state, const PassSpec& spec,
                              const Buffer& encoded_spec, bool is_unstarted, Instant now) {
   if (spec.index == 0) checkpointed_at_ = now.time;  // A checkpoint saves none of ingest's work.
-  const Duration age = now.time - checkpointed_at_;
   if (spec.is_final) {
     collector_ = ShardCollector(blobs_, spec.index, std::nullopt);
     commit_polled_at_ = commit_progressed_at_ = now.time;
-  } else if (is_unstarted && CanCheckpoint(spec) && ToSeconds(age) >= interval_seconds_ &&
-             (!collector_ || age > kCheckpointTimeout)) {
+  } else if (is_unstarted && IsCheckpointDue(spec, now.time)) {
     StartCheckpoint(state, spec, encoded_spec, now);
   }
   if (spec.has_final_rows && !spec.is_final) {
@@ -60,6 +58,12 @@ void Checkpointer::StartPass(const RunState& state, const PassSpec& spec,
   } else if (spec.index == state.next_pass()) {
     deletion_suspension_ = {};
   }
+}
+
+bool Checkpointer::IsCheckpointDue(const PassSpec& spec, TimePoint now) const {
+  const Duration age = now - checkpointed_at_;
+  return CanCheckpoint(spec) && ToSeconds(age) >= interval_seconds_ &&
+         (!collector_ || age > kCheckpointTimeout);
 }
 
 void Checkpointer::StartCheckpoint(const RunState& state, const PassSpec& spec,

@@ -42,6 +42,8 @@ class Checkpointer {
   // Call it before `spec` is released. Only a pass that `is_unstarted` can become a checkpoint.
   void StartPass(const RunState& state, const PassSpec& spec, const Buffer& encoded_spec,
                  bool is_unstarted, Instant now);
+  // Whether StartPass would make the unstarted `spec` a checkpoint.
+  bool IsCheckpointDue(const PassSpec& spec, TimePoint now) const;
   // Makes the unstarted `spec` a checkpoint, whatever the interval. It needs CanCheckpoint.
   void StartCheckpoint(const RunState& state, const PassSpec& spec, const Buffer& encoded_spec,
                        Instant now);

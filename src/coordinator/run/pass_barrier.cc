@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/relay_tree.h"
 
@@ -10,52 +11,78 @@ namespace dsgd {
 
 void PassBarrier::AddReport(const Placement& placement, const std::string& node_name,
                             proto::job::PassReport report, Buffer statistics) {
-  const std::pair position(report.generation(), report.pass());
-  if (report.generation() != placement.generation() || position < generation_and_pass_ ||
-      std::cmp_greater_equal(report.segment(), placement.segments_size())) {
+  const uint32_t segment = report.segment();
+  if (report.generation() != placement.generation() || report.digests().empty() ||
+      std::cmp_greater_equal(segment, placement.segments_size())) {
     return;
   }
-  if (position > generation_and_pass_) {
-    generation_and_pass_ = position;
-    entries_.clear();
-    expected_count_ = 0;
-    for (int segment = 0; segment < placement.segments_size(); ++segment) {
-      expected_count_ += std::ranges::distance(ListActiveNodes(placement, segment));
+  auto nodes = ListActiveNodes(placement, segment);
+  const auto node = std::ranges::find_if(
+      nodes, [&](uint32_t index) { return GetNode(placement, index).name() == node_name; });
+  if (node == nodes.end()) return;
+  if (generation_ != placement.generation()) *this = {};
+  generation_ = placement.generation();
+  if (!report.stripes().empty() && report.pass() >= result_pass_) {
+    if (std::exchange(result_pass_, report.pass()) < report.pass()) results_.clear();
+    results_[segment] = {report, std::move(statistics)};
+  }
+  proto::job::PassReport& latest = reports_[{segment, *node}];
+  if (report.pass() < latest.pass()) return;
+  latest.set_pass(report.pass());
+  latest.mutable_digests()->Swap(report.mutable_digests());
+}
+
+std::optional<uint64_t> PassBarrier::FindDigest(const Placement& placement, uint32_t segment,
+                                                uint32_t node, uint32_t pass) const {
+  const auto entry = reports_.find({segment, node});
+  if (generation_ != placement.generation() || entry == reports_.end()) return std::nullopt;
+  const proto::job::PassReport& report = entry->second;
+  if (report.pass() < pass || std::cmp_greater_equal(report.pass() - pass, report.digests_size()))
+    return std::nullopt;
+  return report.digests().rbegin()[report.pass() - pass];
+}
+
+std::vector<uint32_t> PassBarrier::ListLateNodes(const Placement& placement, uint32_t pass) const {
+  std::set<uint32_t> nodes;
+  for (uint32_t segment = 0; std::cmp_less(segment, placement.segments_size()); ++segment) {
+    for (const uint32_t node : ListActiveNodes(placement, segment)) {
+      if (!FindDigest(placement, segment, node, pass)) nodes.insert(node);
     }
   }
-  for (const uint32_t node : ListActiveNodes(placement, report.segment())) {
-    if (GetNode(placement, node).name() != node_name) continue;
-    const std::pair key(report.segment(), node);
-    entries_[key] = {std::move(report), std::move(statistics)};
-    return;
+  return {nodes.begin(), nodes.end()};
+}
+
+std::string PassBarrier::DescribeMismatch(const Placement& placement, uint32_t pass,
+                                          std::span<const uint64_t> digests) const {
+  for (uint32_t segment = 0; segment < digests.size(); ++segment) {
+    std::string other_name = "a former member";
+    std::string differing_name;
+    for (const uint32_t node : ListActiveNodes(placement, segment)) {
+      if (const std::optional<uint64_t> digest = FindDigest(placement, segment, node, pass))
+        (digest == digests[segment] ? other_name : differing_name) =
+            GetNode(placement, node).name();
+    }
+    if (differing_name.empty()) continue;
+    return fmt::format("the replicas of segment {} on {} and {} differ after pass {}", segment,
+                       other_name, differing_name, pass);
   }
+  return "";
 }
 
 std::optional<PassOutcome> PassBarrier::GetOutcome(const Placement& placement,
                                                    uint32_t pass) const {
-  if (generation_and_pass_ != std::pair(placement.generation(), pass) ||
-      entries_.size() < expected_count_) {
+  if (generation_ != placement.generation() || result_pass_ != pass ||
+      std::cmp_less(results_.size(), placement.segments_size())) {
     return std::nullopt;
   }
   PassOutcome outcome;
   proto::run::EpochRecord& record = outcome.record;
   record.set_generation(placement.generation());
-  record.set_agreeing_replica_count(UINT32_MAX);
-  for (uint32_t segment = 0; std::cmp_less(segment, placement.segments_size()); ++segment) {
-    const uint32_t owner = GetOwner(placement, segment);
-    const Entry& owner_entry = entries_.at({segment, owner});
-    uint32_t replica_count = 0;
-    for (const uint32_t node : ListActiveNodes(placement, segment)) {
-      ++replica_count;
-      if (entries_.at({segment, node}).report.digest() == owner_entry.report.digest()) continue;
-      outcome.mismatch =
-          fmt::format("the replicas of segment {} on {} and {} differ after pass {}", segment,
-                      GetNode(placement, owner).name(), GetNode(placement, node).name(), pass);
-    }
-    record.set_agreeing_replica_count(std::min(record.agreeing_replica_count(), replica_count));
+  for (const auto& [segment, result] : results_) {
+    outcome.digests.push_back(*result.report.digests().rbegin());
     record.add_first_stripes(record.stripes_size());
-    record.mutable_stripes()->MergeFrom(owner_entry.report.stripes());
-    if (IsRelayRoot(segment)) outcome.statistics.push_back(owner_entry.statistics);
+    record.mutable_stripes()->MergeFrom(result.report.stripes());
+    if (IsRelayRoot(segment)) outcome.statistics.push_back(result.statistics);
   }
   record.add_first_stripes(record.stripes_size());
   if (std::ranges::any_of(record.stripes(), &proto::job::StripeEntry::visits_size)) {

@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <utility>
 
 #include "coordinator/run/ledger.h"
+#include "engine/visit_policy.h"
 #include "model/refit.h"
 #include "model/schedule/schedule.h"
+#include "protocol/relay_tree.h"
 
 namespace dsgd {
 namespace {
@@ -18,9 +21,49 @@ constexpr Duration kPassRequestInterval = 500ms;
 // The pass of a checkpoint counts as lost if it has no copy and nothing has progressed for this
 // long.
 constexpr Duration kLostPassTimeout = 30s;
+// Every worker hears of each change of the late nodes, so those that catch up share one.
+constexpr Duration kLagUpdateIntervalPerNode = 500us;
 
 bool IsAtFirstPass(const RunState& state) {
   return state.next_pass() == state.resumed_checkpoint().pass();
+}
+
+// In a job with visits.
+bool RunsInRing(const PassSpec& spec) { return spec.rotates && !spec.solved_side; }
+
+std::string EncodeProgress(const TrainingOptions& options, const PassSpec& pass) {
+  return Json(DescribeProgress(options, pass)).dump();
+}
+
+uint32_t CountUncommittedEpochs(const RunState& state) {
+  return std::ranges::count_if(state.uncommitted_passes(),
+                               [](const auto& pass) { return pass.record().epoch() > 0; });
+}
+
+uint32_t CountFewestActiveReplicas(const Placement& placement) {
+  ptrdiff_t count = UINT32_MAX;
+  for (int segment = 0; segment < placement.segments_size(); ++segment)
+    count = std::min(count, std::ranges::distance(ListActiveNodes(placement, segment)));
+  return count;
+}
+
+void SetLateNodes(const std::vector<uint32_t>& nodes, PassLag& lag) {
+  lag.mutable_late_nodes()->Assign(nodes.begin(), nodes.end());
+}
+
+void CommitFirstPass(const std::string& job_id, PassTransition& step) {
+  RunState& state = step.state;
+  proto::run::UncommittedPass pass = std::move(*state.mutable_uncommitted_passes(0));
+  state.mutable_uncommitted_passes()->DeleteSubrange(0, 1);
+  state.set_progress_json(pass.progress_json());
+  if (!pass.has_record()) return;
+  proto::run::EpochRecord& record = *pass.mutable_record();
+  record.set_agreeing_replica_count(CountFewestActiveReplicas(state.placement()));
+  state.set_epochs_committed(std::max(state.epochs_committed(), record.epoch()));
+  step.writes.push_back({record.epoch() > 0
+                             ? GetLedgerKey(job_id, record.epoch())
+                             : GetInitializationLedgerKey(job_id, record.initialization_pass()),
+                         record.SerializeAsString()});
 }
 
 }  // namespace
@@ -33,13 +76,16 @@ bool PassSequencer::RecordStatus(const std::string& worker, const proto::job::Wo
     advanced_at_ = progressed_at_ = now;
   }
   ForgetWorker(worker);  // If it has dropped the run, it no longer holds the pass that it reported.
-  if (!status.has_pass() || status.pass() < newest_worker_pass_) return false;
+  if (!status.has_pass()) return false;
+  worker_passes_[worker] = status.pass();
+  if (status.pass() < newest_worker_pass_) return false;
   newest_worker_pass_ = status.pass();
   newest_worker_ = worker;
-  return NeedsRecovery();
+  return NeedsRecovery() || reporters_generation_;
 }
 
 void PassSequencer::ForgetWorker(const std::string& worker) {
+  worker_passes_.erase(worker);
   if (worker == newest_worker_) newest_worker_pass_.reset();
 }
 
@@ -89,36 +135,156 @@ RecoveryStep PassSequencer::RequestPass(const RunState& state, TimePoint now) {
   return PassRequest{GetNode(state.placement(), GetOwner(state.placement(), 0)).name(), digest};
 }
 
-BarrierStep PassSequencer::CheckBarrier(const RunState& state) const {
+BarrierStep PassSequencer::CheckBarrier(const RunState& state, const LagPermission& permission,
+                                        int64_t unix_ms) const {
+  BarrierStep step = CommitEndedPasses(state);
+  return step.index() > 0 ? std::move(step) : EndPass(state, permission, unix_ms);
+}
+
+BarrierStep PassSequencer::CommitEndedPasses(const RunState& state) const {
+  std::optional<PassTransition> step;
+  for (uint32_t index = GetFirstUncommittedPass(state);
+       const proto::run::UncommittedPass& pass : state.uncommitted_passes()) {
+    std::string mismatch = barrier_.DescribeMismatch(state.placement(), index, pass.digests());
+    if (!mismatch.empty()) return AttemptEnd{std::move(mismatch), AttemptEnd::kStall};
+    if (!barrier_.ListLateNodes(state.placement(), index++).empty()) break;
+    if (!step) step.emplace(state);
+    CommitFirstPass(spec_.job_id, *step);
+  }
+  return step ? BarrierStep(*std::move(step)) : BarrierStep();
+}
+
+// The replicas of a pass that runs in the ring or in visits finish together anyway. A replica that
+// is being built has to catch up, and may be what training waits for.
+bool PassSequencer::MayEndEarly(const RunState& state, const LagPermission& permission) const {
+  const Placement& placement = state.placement();
+  const auto is_in_sync = [](const auto& segment) {
+    return std::ranges::all_of(
+        segment.members(), [](const Member& member) { return member.stage() == Member::IN_SYNC; });
+  };
+  return permission.may_end_early && spec_.options.objective == Objective::kPlays &&
+         ChooseAuditFraction(spec_.audit_fraction, placement.segments_size(),
+                             spec_.replica_count) &&
+         !RunsInRing(pass_->spec) && pass_->spec.solved_side != Side::kItems &&
+         std::ranges::all_of(placement.segments(), is_in_sync);
+}
+
+// Replicas retain the packed columns of only one user epoch. A leader sends only its newest pass,
+// so every worker must have received the current one.
+bool PassSequencer::MayStartEarly(const RunState& state, const LagPermission& permission,
+                                  const PassSpec& next) const {
+  const bool follows_user_epoch = pass_->spec.solved_side || CountUncommittedEpochs(state) > 0;
+  const auto holds_pass = [&](uint32_t node) {
+    const auto entry = worker_passes_.find(GetNode(state.placement(), node).name());
+    return entry != worker_passes_.end() && entry->second >= pass_->spec.index;
+  };
+  return !next.is_final && !RunsInRing(next) && !permission.is_checkpoint_due(next) &&
+         (next.solved_side != Side::kUsers || !follows_user_epoch) &&
+         std::ranges::all_of(barrier_.ListLateNodes(state.placement(), pass_->spec.index),
+                             holds_pass);
+}
+
+BarrierStep PassSequencer::EndPass(const RunState& state, const LagPermission& permission,
+                                   int64_t unix_ms) const {
   const PassSpec& spec = pass_->spec;
-  std::optional<PassOutcome> outcome = barrier_.GetOutcome(state.placement(), spec.index);
+  const Placement& placement = state.placement();
+  const bool is_early =
+      !state.uncommitted_passes().empty() || !barrier_.ListLateNodes(placement, spec.index).empty();
+  if (is_early && !MayEndEarly(state, permission)) return {};
+  std::optional<PassOutcome> outcome = barrier_.GetOutcome(placement, spec.index);
   if (!outcome) return {};
-  std::vector<MetaWrite> writes;
   proto::run::EpochRecord& record = outcome->record;
   record.set_format_version(kRunFormatVersion);
   record.set_epoch(spec.trained_epoch);
   record.set_initialization_pass(spec.initialization_pass);
   record.set_attempt(state.attempt());
-  if (spec.initialization_pass > 0 && spec.index >= state.next_pass()) {
-    writes.push_back({GetInitializationLedgerKey(spec_.job_id, spec.initialization_pass),
-                      record.SerializeAsString()});
-  }
-  if (outcome->mismatch.empty() && spec.trained_epoch > state.epochs_committed()) {
-    outcome->mismatch = AuditEpoch(record, GetPassSummary(ParseSummary(state), spec));
-    writes.push_back({GetLedgerKey(spec_.job_id, spec.trained_epoch), record.SerializeAsString()});
-  }
-  if (!outcome->mismatch.empty()) return AttemptEnd{outcome->mismatch, AttemptEnd::kStall};
-  return FinishedPass{spec, std::move(outcome->statistics), std::move(writes)};
+  std::string mismatch = barrier_.DescribeMismatch(placement, spec.index, outcome->digests);
+  if (mismatch.empty() && spec.trained_epoch > 0)
+    mismatch = AuditEpoch(record, GetPassSummary(ParseSummary(state), spec));
+  if (!mismatch.empty()) return AttemptEnd{std::move(mismatch), AttemptEnd::kStall};
+  if (!next_ || next_->first != placement.generation())
+    return FinishedPass{spec, std::move(outcome->statistics)};
+  // Until all replicas agree, the cause of an error may be one faulty worker.
+  if (const auto* error = std::get_if<Error>(&next_->second))
+    return is_early ? BarrierStep() : JobFailure{error->what()};
+  const auto& next = std::get<PassRelease>(next_->second);
+  if (is_early && !MayStartEarly(state, permission, next.spec)) return {};
+
+  PassTransition step{.state = state, .next = next};
+  if (spec.index < state.next_pass()) return step;  // An earlier leader has ended it.
+  step.state.set_next_pass(next.spec.index);
+  proto::run::UncommittedPass& ended = *step.state.add_uncommitted_passes();
+  ended.mutable_digests()->Assign(outcome->digests.begin(), outcome->digests.end());
+  ended.set_progress_json(EncodeProgress(spec_.options, next.spec));
+  if (spec.trained_epoch > 0 || spec.initialization_pass > 0)
+    *ended.mutable_record() = std::move(record);
+  if (!is_early) CommitFirstPass(spec_.job_id, step);
+  if (spec.initialization_pass > 0)
+    step.state.set_initialization_ms(GetRetainedTrainingMs(state, unix_ms));
+  if (next.spec.is_final) SwitchTimer(step.state, RunState::COMMIT, unix_ms);
+  return step;
 }
 
-void PassSequencer::SetPass(PassRelease pass, TimePoint now) {
+void PassSequencer::SetNextPass(const RunState& state, std::variant<PassRelease, Error> next) {
+  next_.emplace(state.placement().generation(), std::move(next));
+}
+
+std::vector<uint32_t> PassSequencer::ListNodesInEarlierPasses(const RunState& state) const {
+  if (pass_->spec.index <= GetFirstUncommittedPass(state)) return {};
+  return barrier_.ListLateNodes(state.placement(), pass_->spec.index - 1);
+}
+
+// The late nodes only decrease during a pass, until each segment has a worker that has finished it.
+// Then all others become late, so those workers are the reporters. That does not apply to a
+// ranking, which they would have to compute first.
+bool PassSequencer::UpdateLag(const RunState& state, const LagPermission& permission,
+                              TimePoint now) {
+  const Placement& placement = state.placement();
+  PassLag lag = lag_;
+  lag.set_first_uncommitted_pass(GetFirstUncommittedPass(state));
+  const auto selects_finished_reporters = [&](const PassLag& candidate) {
+    return std::ranges::none_of(std::views::iota(0, placement.segments_size()), [&](int segment) {
+      return IsLateNode(candidate, GetReporter(placement, candidate, segment));
+    });
+  };
+  if (reporters_generation_ != placement.generation() && !pass_->spec.ranks_items &&
+      MayEndEarly(state, permission)) {
+    PassLag candidate = lag;
+    SetLateNodes(barrier_.ListLateNodes(placement, pass_->spec.index), candidate);
+    if (selects_finished_reporters(candidate)) {
+      reporters_generation_ = placement.generation();
+      lag = std::move(candidate);
+    }
+  }
+  if (reporters_generation_ != placement.generation()) {
+    std::vector<uint32_t> nodes = ListNodesInEarlierPasses(state);
+    std::erase_if(nodes, [this](uint32_t node) { return !IsLateNode(lag_, node); });
+    if (nodes.empty() ||
+        now - lag_changed_at_ >= kLagUpdateIntervalPerNode * placement.nodes_size())
+      SetLateNodes(nodes, lag);
+  }
+  if (lag.SerializeAsString() == lag_.SerializeAsString()) return false;
+  lag_ = std::move(lag);
+  lag_changed_at_ = now;
+  return true;
+}
+
+void PassSequencer::SetPass(const RunState& state, PassRelease pass, TimePoint now) {
   pass_ = std::move(pass);
+  next_.reset();
+  reporters_generation_.reset();
+  lag_.set_first_uncommitted_pass(GetFirstUncommittedPass(state));
+  SetLateNodes(ListNodesInEarlierPasses(state), lag_);
   finished_sub_epochs_ = 0;
   advanced_at_ = progressed_at_ = now;
 }
 
 uint32_t PassSequencer::CountUncommittedSubEpochs(const RunState& state) const {
-  return pass_ && pass_->spec.trained_epoch > state.epochs_committed() ? finished_sub_epochs_ : 0;
+  const uint32_t ended_count = CountUncommittedEpochs(state);
+  const bool is_training =
+      pass_ && pass_->spec.trained_epoch > state.epochs_committed() + ended_count;
+  return (ended_count > 0 ? ended_count * ParseSummary(state).grid_size : 0) +
+         (is_training ? finished_sub_epochs_ : 0);
 }
 
 PassSpec PlanNextPass(const JobRunSpec& spec, const DatasetSummary& summary,
@@ -137,19 +303,8 @@ PassSpec PlanNextPass(const JobRunSpec& spec, const DatasetSummary& summary,
   return StartComparison(std::move(next), previous, summary);
 }
 
-RunState CommitPass(RunState state, const TrainingOptions& options, const PassSpec& finished,
-                    const PassSpec& next, int64_t unix_ms) {
-  state.set_next_pass(next.index);
-  state.set_epochs_committed(std::max(state.epochs_committed(), finished.trained_epoch));
-  SetProgress(state, options, next);
-  if (finished.initialization_pass > 0)
-    state.set_initialization_ms(GetRetainedTrainingMs(state, unix_ms));
-  if (next.is_final) SwitchTimer(state, RunState::COMMIT, unix_ms);
-  return state;
-}
-
 void SetProgress(RunState& state, const TrainingOptions& options, const PassSpec& pass) {
-  state.set_progress_json(Json(DescribeProgress(options, pass)).dump());
+  state.set_progress_json(EncodeProgress(options, pass));
 }
 
 }  // namespace dsgd

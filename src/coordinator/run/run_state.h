@@ -146,6 +146,10 @@ bool HoldsMemory(const RunState& state);
 // Whether any attempt of the job has started to train.
 bool HasTrained(const RunState& state);
 
+inline uint32_t GetFirstUncommittedPass(const RunState& state) {
+  return state.next_pass() - state.uncommitted_passes_size();
+}
+
 // Returns an empty summary before the first ingest has ended.
 DatasetSummary ParseSummary(const RunState& state);
 

@@ -21,10 +21,12 @@ PassReporter::PassReporter(const ReplicaContext& context, const SegmentData& dat
                }),
       ledger_(data.stripes.size()) {}
 
-void PassReporter::StartPass() {
+void PassReporter::StartPass(uint32_t pass) {
+  pass_ = pass;
   std::ranges::fill(ledger_, proto::job::StripeEntry());
   statistics_.reset();
-  is_reported_ = false;
+  result_receiver_.reset();
+  reducer_.DropPassesBefore(pass);
 }
 
 void PassReporter::RecordOwner(const Placement& placement, uint32_t index, uint32_t sub_epoch) {
@@ -45,6 +47,7 @@ void PassReporter::RecordVisits(uint32_t index, const proto::job::StripeEntry& e
 void PassReporter::FinishPass(const PassReport& report) {
   spdlog::debug("finished the pass on segment {}", data_.segment);
   statistics_ = Buffer::CopyFrom(report.statistics);
+  uint64_t digest = HashBytes(statistics_->data(), statistics_->size());
   for (size_t index = 0; index < ledger_.size(); ++index) {
     const StripeSummary& summary = report.stripes[index];
     ledger_[index].set_stripe(summary.stripe);
@@ -52,45 +55,64 @@ void PassReporter::FinishPass(const PassReport& report) {
     ledger_[index].set_distinct_column_count(summary.distinct_column_count);
     ledger_[index].set_rating_count(summary.rating_count);
     ledger_[index].set_digest(summary.digest);
+    digest = HashCounter(digest, summary.digest);
   }
+  digests_.push_back(digest);
+  are_digests_sent_ = false;
 }
 
 void PassReporter::ReceiveStatistics(uint32_t segment, uint32_t pass, Buffer statistics) {
   reducer_.AddChild(segment, pass, std::move(statistics));
 }
 
-void PassReporter::SendReport(const Placement& placement, uint32_t pass,
-                              const std::optional<Buffer>& ranked_statistics) {
-  if (!statistics_ || is_reported_) return;
-  const bool is_owner = GetOwner(placement, data_.segment) == context_.local_node;
-  std::vector<Buffer> attachments;
-  if (is_owner) {
-    const std::optional<Buffer> sum =
-        reducer_.GetSum(pass, ranked_statistics.value_or(*statistics_));
-    if (!sum) return;
-    attachments.push_back(*sum);
-  }
-  if (is_owner && !IsRelayRoot(data_.segment)) {
-    PeerBatch batch{.attachments = std::exchange(attachments, {})};
-    batch.message.mutable_statistics()->set_segment(data_.segment);
-    batch.message.mutable_statistics()->set_pass(pass);
-    context_.send_batch(GetOwner(placement, GetRelayParent(data_.segment)), std::move(batch));
-  }
+proto::job::Report PassReporter::CreateReport(const Placement& placement, const PassLag& lag) {
+  const uint32_t pass = GetLastFinishedPass();
+  const size_t needed_count = pass + 1 - std::min(pass, lag.first_uncommitted_pass());
+  if (digests_.size() > needed_count)
+    digests_.erase(digests_.begin(), digests_.end() - static_cast<ptrdiff_t>(needed_count));
   proto::job::Report report;
   proto::job::PassReport& content = *report.mutable_pass_report();
   content.set_generation(placement.generation());
   content.set_pass(pass);
   content.set_segment(data_.segment);
-  uint64_t digest = HashBytes(statistics_->data(), statistics_->size());
-  for (const auto& entry : ledger_) digest = HashCounter(digest, entry.digest());
-  content.set_digest(digest);
-  if (is_owner) content.mutable_stripes()->Assign(ledger_.begin(), ledger_.end());
+  content.mutable_digests()->Assign(digests_.begin(), digests_.end());
+  are_digests_sent_ = true;
+  return report;
+}
+
+void PassReporter::SendResult(const Placement& placement, const PassLag& lag,
+                              const Buffer& statistics) {
+  const bool is_root = IsRelayRoot(data_.segment);
+  const uint32_t receiver =
+      is_root ? context_.local_node : GetReporter(placement, lag, GetRelayParent(data_.segment));
+  if (result_receiver_ == receiver) return;
+  const std::optional<Buffer> sum = reducer_.GetSum(pass_, statistics);
+  if (!sum) return;
+  const bool is_repeated = std::exchange(result_receiver_, receiver).has_value();
+  std::vector<Buffer> attachments = {*sum};
+  if (!is_root) {
+    PeerBatch batch{.attachments = std::exchange(attachments, {})};
+    batch.message.mutable_statistics()->set_segment(data_.segment);
+    batch.message.mutable_statistics()->set_pass(pass_);
+    context_.send_batch(receiver, std::move(batch));
+  }
+  if (is_repeated) return;
+  proto::job::Report report = CreateReport(placement, lag);
+  report.mutable_pass_report()->mutable_stripes()->Assign(ledger_.begin(), ledger_.end());
   context_.send_report(std::move(report), std::move(attachments));
-  is_reported_ = true;
+}
+
+void PassReporter::SendDigests(const Placement& placement, const PassLag& lag) {
+  if (are_digests_sent_ || digests_.empty() ||
+      (!statistics_ && GetLastFinishedPass() < lag.first_uncommitted_pass())) {
+    return;
+  }
+  context_.send_report(CreateReport(placement, lag), {});
 }
 
 Buffer PassReporter::EncodeSnapshot(proto::job::Snapshot& snapshot) const {
   snapshot.mutable_stripes()->Assign(ledger_.begin(), ledger_.end());
+  snapshot.mutable_digests()->Assign(digests_.begin(), digests_.end());
   snapshot.set_is_pass_finished(statistics_.has_value());
   return statistics_.value_or(Buffer());
 }
@@ -98,6 +120,8 @@ Buffer PassReporter::EncodeSnapshot(proto::job::Snapshot& snapshot) const {
 void PassReporter::InstallSnapshot(const proto::job::Snapshot& snapshot, Buffer statistics) {
   RequireValid(std::cmp_equal(snapshot.stripes_size(), ledger_.size()), "the snapshot", "ledger");
   ledger_.assign(snapshot.stripes().begin(), snapshot.stripes().end());
+  pass_ = snapshot.progress().pass();
+  digests_.assign(snapshot.digests().begin(), snapshot.digests().end());
   if (snapshot.is_pass_finished()) statistics_ = std::move(statistics);
 }
 

@@ -17,7 +17,7 @@ class PassReporter {
   // `context` and `data` outlive the reporter.
   PassReporter(const ReplicaContext& context, const SegmentData& data);
 
-  void StartPass();
+  void StartPass(uint32_t pass);
   // The owner in `placement` has stripe `index` from `sub_epoch` on.
   void RecordOwner(const Placement& placement, uint32_t index, uint32_t sub_epoch);
   void RecordVisits(uint32_t index, const proto::job::StripeEntry& entry);
@@ -26,23 +26,34 @@ class PassReporter {
   const Buffer& GetStatistics() const { return statistics_.value(); }
 
   void ReceiveStatistics(uint32_t segment, uint32_t pass, Buffer statistics);
-  // Reports the finished pass, once after each FinishPass and each ResendReport. An owner sends
-  // `ranked_statistics`, if set, instead of those that the replicas compare.
-  void SendReport(const Placement& placement, uint32_t pass,
-                  const std::optional<Buffer>& ranked_statistics);
-  void ResendReport() { is_reported_ = false; }
+  // Sends the ledger of the finished pass, and `statistics` up the relay tree, once the children's
+  // have arrived. It does so again after ResendReport, or if the parent has another reporter.
+  void SendResult(const Placement& placement, const PassLag& lag, const Buffer& statistics);
+  // Reports the digests after each FinishPass and each ResendReport, unless SendResult has.
+  void SendDigests(const Placement& placement, const PassLag& lag);
+  void ResendReport() {
+    are_digests_sent_ = false;
+    result_receiver_.reset();
+  }
 
   // The first returns the attachment that the second takes. The second throws kCorruption.
   Buffer EncodeSnapshot(proto::job::Snapshot& snapshot) const;
   void InstallSnapshot(const proto::job::Snapshot& snapshot, Buffer statistics);
 
  private:
+  uint32_t GetLastFinishedPass() const { return statistics_ ? pass_ : pass_ - 1; }
+  proto::job::Report CreateReport(const Placement& placement, const PassLag& lag);
+
   const ReplicaContext& context_;
   const SegmentData& data_;
   StatisticsReducer reducer_;
   std::vector<proto::job::StripeEntry> ledger_;
   std::optional<Buffer> statistics_;
-  bool is_reported_ = false;
+  uint32_t pass_ = 0;
+  std::vector<uint64_t> digests_;  // As in PassReport.
+  bool are_digests_sent_ = false;
+  // The reporter of the parent segment that has the result; for a root, this worker.
+  std::optional<uint32_t> result_receiver_;
 };
 
 }  // namespace dsgd

@@ -4,6 +4,7 @@
 
 #include "base/background_release.h"
 #include "engine/buffer_limits.h"
+#include "protocol/relay_tree.h"
 
 namespace dsgd {
 namespace {
@@ -51,7 +52,8 @@ Replica::Replica(const ReplicaContext& context, std::shared_ptr<SegmentData> dat
 Replica::~Replica() {
   engine_->Stop();
   saver_.reset();
-  ReleaseInBackground(context_.executor, std::pair(std::move(engine_), std::move(lent_)));
+  ReleaseInBackground(context_.executor, std::tuple(std::move(engine_), std::move(lent_),
+                                                    std::move(retained_columns_)));
 }
 
 void Replica::SetPlacement(std::shared_ptr<const Placement> placement) {
@@ -78,29 +80,39 @@ void Replica::ResendReports() {
   saver_->ResendReport();
 }
 
-void Replica::Poll(const std::optional<PassOrder>& order, bool has_lease, PeerBatches& batches) {
+void Replica::Poll(const PassQueue& passes, bool has_lease, PeerBatches& batches) {
   ring_.RenewLease();  // After a pause, it must expire before a promoted standby reports its lead.
   if (!IsEngineBusy() && engine_->HasUpdate()) ApplyUpdate(engine_->TakeUpdate());
-  if (!IsEngineBusy() && order) FollowOrder(*order);
-  if (!IsEngineBusy() && !snapshot_requests_.empty()) TakeSnapshot();
+  if (!IsEngineBusy()) FollowOrder(passes);
+  if (retained_columns_ &&
+      retained_columns_->lent->pass_index < passes.GetLag().first_uncommitted_pass()) {
+    ReleaseInBackground(context_.executor, std::exchange(retained_columns_, std::nullopt));
+  }
+  if (!snapshot_requests_.empty() && CanTakeSnapshot()) TakeSnapshot();
   ring_.AdvanceTakeover();
   ring_.RenewLease();
   UpdateSubEpochLimits(has_lease);
   ring_.SendUpdates(batches);
-  SendPassReport();
+  SendPassResult(passes);
+  reporter_.SendDigests(*placement_, passes.GetLag());
   saver_->SendReport();
 }
 
-void Replica::SendPassReport() {
-  if (!ring_.GetPass() || !reporter_.IsPassFinished()) return;
-  if (!ranks_items_ || GetOwner(*placement_, data_->segment) != context_.local_node)
-    return reporter_.SendReport(*placement_, *ring_.GetPass(), std::nullopt);
+// A pass that has ended needs no result.
+void Replica::SendPassResult(const PassQueue& passes) {
+  const PassLag& lag = passes.GetLag();
+  if (!reporter_.IsPassFinished() || ring_.GetPass() != passes.GetNewestPass()->spec.index ||
+      GetReporter(*placement_, lag, data_->segment) != context_.local_node) {
+    if (ranker_ && !ranker_->GetStatistics()) ranker_.reset();
+    return;
+  }
+  if (!ranks_items_) return reporter_.SendResult(*placement_, lag, reporter_.GetStatistics());
   if (!ranker_ && !IsEngineBusy()) {
     ranker_.emplace(context_, *data_, encoded_spec_, engine_->ListItemRows(),
                     reporter_.GetStatistics());
   }
   if (ranker_ && ranker_->GetStatistics())
-    reporter_.SendReport(*placement_, *ring_.GetPass(), ranker_->GetStatistics());
+    reporter_.SendResult(*placement_, lag, *ranker_->GetStatistics());
 }
 
 void Replica::SendAcknowledgements(PeerBatches& batches) {
@@ -124,7 +136,7 @@ void Replica::StartPass(const PassOrder& order) {
   ranker_.reset();
   sub_epoch_limits_.clear();
   ring_.StartPass(order.spec.index, schedule_ == PassSchedule::kRing);
-  reporter_.StartPass();
+  reporter_.StartPass(order.spec.index);
   RecordOwner();
   engine_->StartPass(order.spec);
   for (auto& [pass, parcel] : std::exchange(early_parcels_, {})) {
@@ -144,17 +156,20 @@ void Replica::SaveRows(const PassOrder& order) {
     saver_->TryStartStep(order, engine_);
 }
 
-void Replica::FollowOrder(const PassOrder& order) {
+void Replica::FollowOrder(const PassQueue& passes) {
   const std::optional<uint32_t> pass = ring_.GetPass();
-  if (pass && !HasFinishedPassBefore(order.spec.index)) return;
+  const PassOrder* next = pass ? passes.FindPass(*pass + 1) : passes.GetOldestPass();
+  if (next == nullptr || (pass && !HasFinishedPassBefore(next->spec.index))) return;
+  const PassOrder& order = *next;
   if (pass) ReleaseUnneededData(order.spec);
   if (pass && saver_->TryStartStep(order, engine_)) return;
   if (!order.spec.is_final) StartPass(order);
 }
 
-// Every active replica has finished the previous pass, and later ones start from their snapshots.
+// The previous pass has ended. A new replica starts from a snapshot that has finished it.
 void Replica::ReleaseUnneededData(const PassSpec& next) {
   ring_.ReleaseParcels();
+  if (schedule_ == PassSchedule::kWaves) retained_columns_ = {lent_, encoded_spec_};
   schedule_ = PassSchedule::kNone;
   lent_.reset();
   std::vector<Buffer> buffers;
@@ -165,6 +180,11 @@ void Replica::ReleaseUnneededData(const PassSpec& next) {
     }
   }
   if (!buffers.empty()) ReleaseInBackground(context_.executor, std::move(buffers));
+}
+
+std::shared_ptr<const LentSegment> Replica::FindColumnSource() const {
+  if (schedule_ == PassSchedule::kWaves) return lent_;
+  return retained_columns_ ? retained_columns_->lent : nullptr;
 }
 
 void Replica::ReturnColumn(uint32_t index, Buffer packed, const proto::job::StripeEntry& entry) {

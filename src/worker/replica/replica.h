@@ -16,6 +16,7 @@
 #include "protocol/placement.h"
 #include "worker/replica/pass_reporter.h"
 #include "worker/replica/replica_saver.h"
+#include "worker/replica/retained_columns.h"
 #include "worker/replica/ring_member.h"
 #include "worker/replica/segment_ranker.h"
 
@@ -44,8 +45,8 @@ class Replica {
   void ResendReports();
   void ForgetSavedShards() { saver_->ForgetShards(); }
 
-  // `order` is the newest pass, if any. No new block starts without `has_lease`.
-  void Poll(const std::optional<PassOrder>& order, bool has_lease, PeerBatches& batches);
+  // No new block starts without `has_lease`.
+  void Poll(const PassQueue& passes, bool has_lease, PeerBatches& batches);
   // Saves the rows at the start of `order` if the replica is there. Poll reports them.
   void SaveRows(const PassOrder& order);
   uint32_t GetSegment() const { return data_->segment; }
@@ -60,6 +61,10 @@ class Replica {
   // `entry` has the counts of SolvedColumn, and the workers that trained the column.
   void ReturnColumn(uint32_t index, Buffer packed, const proto::job::StripeEntry& entry);
 
+  // Returns the segment of its last user epoch from when that is lent until it has committed, or
+  // else null.
+  std::shared_ptr<const LentSegment> FindColumnSource() const;
+
   uint64_t GetWaveMemoryBytes() const { return EstimateWaveMemory(job_size_); }
 
  private:
@@ -67,12 +72,13 @@ class Replica {
 
   void ApplyUpdate(EngineUpdate update);
   bool HasFinishedPassBefore(uint32_t index) const;
-  void FollowOrder(const PassOrder& order);
+  void FollowOrder(const PassQueue& passes);
   void StartPass(const PassOrder& order);
   void ReleaseUnneededData(const PassSpec& next);
   void RecordOwner();
   void UpdateSubEpochLimits(bool has_lease);
-  void SendPassReport();
+  void SendPassResult(const PassQueue& passes);
+  bool CanTakeSnapshot() const;
   void TakeSnapshot();
   PeerBatch EncodeSnapshot(const std::vector<Buffer>& engine_buffers) const;
 
@@ -95,6 +101,8 @@ class Replica {
   std::shared_ptr<const LentSegment> lent_;
   std::vector<uint32_t> sub_epoch_limits_;
   std::vector<std::pair<uint32_t, Parcel>> early_parcels_;  // With their later pass.
+
+  std::optional<RetainedColumns> retained_columns_;  // Of an earlier pass.
 
   std::set<uint32_t> snapshot_requests_;               // Of the current generation.
   std::map<uint32_t, uint64_t> snapshot_generations_;  // Of the last rows sent, by node.

@@ -7,20 +7,13 @@
 
 #include "engine/segment_data.h"
 #include "engine/visit_policy.h"
-#include "model/pass.h"
 #include "worker/progress_event.h"
 #include "worker/replica/parcel_requester.h"
+#include "worker/replica/pass_queue.h"
 #include "worker/run/shard_saver.h"
 #include "worker/visit_event.h"
 
 namespace dsgd {
-
-// A pass that the coordinator has released.
-struct PassOrder {
-  PassSpec spec;
-  Buffer encoded_spec;
-  bool is_checkpoint = false;
-};
 
 // Callbacks run on the loop.
 struct ReplicaContext {

@@ -9,6 +9,28 @@
 #include "protocol/relay_tree.h"
 
 namespace dsgd {
+namespace {
+
+// `members` is not empty, and status.stripe_count is set.
+void DescribeProgress(const std::vector<const RingMember*>& members, const PassSpec& current,
+                      const PassSpec& newest, uint64_t grid_size,
+                      proto::job::WorkerStatus& status) {
+  uint32_t finished_sub_epochs = UINT32_MAX;
+  uint64_t block_count = 0;
+  for (const RingMember* member : members) {
+    finished_sub_epochs = std::min(finished_sub_epochs, member->GetFinishedSubEpochs(newest.index));
+    block_count += member->CountFinishedBlocks(current.index);
+  }
+  status.set_finished_sub_epochs(finished_sub_epochs);
+  // The slowest stripe advances by whole waves, but the mean follows the work.
+  const uint64_t sub_epochs = current.solved_side == Side::kUsers
+                                  ? block_count / status.stripe_count()
+                                  : finished_sub_epochs;
+  if (sub_epochs > 0 && sub_epochs < grid_size)
+    status.set_sub_epoch_index(current.index * grid_size + sub_epochs);
+}
+
+}  // namespace
 
 ReplicaHost::ReplicaHost(ReplicaHostContext context,
                          const std::vector<std::shared_ptr<SegmentData>>& ingested)
@@ -182,12 +204,6 @@ void ReplicaHost::DisconnectFormerPeers() {
     Disconnect(node);
     return true;
   });
-}
-
-void ReplicaHost::SetPass(PassOrder order) {
-  if (order_ && order.spec.index <= order_->spec.index) return;
-  order_ = std::move(order);
-  RequestPoll();
 }
 
 void ReplicaHost::SetHeldPass(PassOrder order) {
@@ -402,7 +418,7 @@ void ReplicaHost::InstallSnapshot(PeerBatch& batch) {
   auto replica = std::make_unique<Replica>(context_.replica, slot.data, placement_);
   // The snapshot's pass is released, even if the coordinator failed before it told this worker.
   auto order = replica->InstallSnapshot(batch.message.snapshot(), std::move(batch.attachments));
-  if (order) SetPass(*std::move(order));
+  if (order) context_.passes.AddPass(*std::move(order));
   for (const auto& [key, progress] : std::exchange(slot.early_progress, {})) {
     replica->GetRing().ReceiveProgress(key.first, progress);
   }
@@ -468,13 +484,13 @@ void ReplicaHost::Poll() {
   PeerBatches batches;
   const bool has_lease = context_.has_lease();
   const std::vector<Replica*> replicas = ListReplicas();
-  for (Replica* replica : replicas) replica->Poll(order_, has_lease, batches);
+  for (Replica* replica : replicas) replica->Poll(context_.passes, has_lease, batches);
   for (Replica* replica : replicas) {
     // The next job drops unwritten segments, and this one would then have to ingest again.
     if (held_order_ && !context_.cache.IsWriting(replica->GetSegment()))
       replica->SaveRows(*held_order_);
   }
-  visits_.Poll(placement_, order_, FindSegmentData(), replicas, has_lease);
+  visits_.Poll(placement_, context_.passes, FindSegmentData(), replicas, has_lease);
   const bool acknowledges = std::ranges::any_of(
       replicas, [](Replica* replica) { return replica->GetRing().IsAcknowledgementDue(); });
   for (Replica* replica : replicas) {
@@ -491,7 +507,7 @@ void ReplicaHost::Poll() {
     }
     if (!batch.attachments.empty()) Send(node, Channel::kTraining, std::move(batch));
   }
-  if (order_) waves_->Poll(order_->spec, replicas);
+  waves_->Poll(context_.passes.GetLag(), replicas);
 }
 
 void ReplicaHost::Send(uint32_t node, Channel channel, PeerBatch batch) {
@@ -545,30 +561,24 @@ void ReplicaHost::Disconnect(uint32_t node) {
 }
 
 void ReplicaHost::DescribeReplicas(proto::job::WorkerStatus& status) const {
-  std::optional<uint32_t> finished_sub_epochs;
+  const PassOrder* newest = context_.passes.GetNewestPass();
+  const PassOrder* current = newest;  // Of the replica that is furthest behind.
+  std::vector<const RingMember*> members;
   uint64_t grid_size = 0;
-  uint64_t block_count = 0;
   for (const auto& [segment, slot] : slots_) {
     proto::job::ReplicaStatus& replica = *status.add_replicas();
     replica.set_segment(segment);
     replica.set_has_ratings(slot.data != nullptr);
     replica.set_has_rows(slot.replica && slot.replica->GetRing().IsCaughtUp());
     replica.set_is_stored(context_.cache.IsDurable(segment));
-    if (!slot.replica || !order_) continue;
-    const uint32_t sub_epochs = slot.replica->GetRing().GetFinishedSubEpochs(order_->spec.index);
-    finished_sub_epochs = std::min(finished_sub_epochs.value_or(sub_epochs), sub_epochs);
-    block_count += slot.replica->GetRing().CountFinishedBlocks(order_->spec.index);
+    if (!slot.replica || newest == nullptr) continue;
+    const RingMember& member = *members.emplace_back(&slot.replica->GetRing());
+    const PassOrder* order = context_.passes.FindPass(member.GetPass().value_or(0));
+    if (order != nullptr && order->spec.index < current->spec.index) current = order;
     grid_size = slot.data->grid.size;
     status.set_stripe_count(status.stripe_count() + slot.data->grid.GetStripeCount(segment));
   }
-  status.set_finished_sub_epochs(finished_sub_epochs.value_or(0));
-  // The slowest stripe advances by whole waves, but the mean follows the work.
-  const uint64_t sub_epochs = block_count > 0 && order_->spec.solved_side == Side::kUsers
-                                  ? block_count / status.stripe_count()
-                                  : status.finished_sub_epochs();
-  if (sub_epochs > 0 && sub_epochs < grid_size) {
-    status.set_sub_epoch_index(order_->spec.index * grid_size + sub_epochs);
-  }
+  if (!members.empty()) DescribeProgress(members, current->spec, newest->spec, grid_size, status);
   status.set_repeated_sub_epochs(repeated_sub_epochs_);
   visits_.DescribeStatus(status);
 }

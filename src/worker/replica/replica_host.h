@@ -27,6 +27,7 @@ struct ReplicaHostContext {
   Network& network;
   Executor& copy_executor;  // As in WorkerContext.
   SegmentCache& cache;
+  PassQueue& passes;  // A change needs RequestPoll. The host adds the passes of snapshots.
   proto::job::RunId run;
   std::function<bool()> has_lease;
   std::function<Duration()> get_busy_time;  // As for LoadTable.
@@ -45,11 +46,8 @@ class ReplicaHost {
   void SetPlacement(std::shared_ptr<const Placement> placement);
   // Creates the replicas that the placement expects this worker to build.
   void AddIngestedSegments(const std::vector<std::shared_ptr<SegmentData>>& segments);
-  // Ignores a pass that is not newer than the current one.
-  void SetPass(PassOrder order);
   // Makes the replicas save the rows at the start of the next pass, without starting it.
   void SetHeldPass(PassOrder order);
-  const std::optional<PassOrder>& GetPass() const { return order_; }
 
   // Takes a message of this attempt from any channel but Channel::kIngest. One from a newer
   // generation waits until that generation is installed. Throws kCorruption.
@@ -117,7 +115,6 @@ class ReplicaHost {
   VisitRunner visits_;
   std::map<uint32_t, std::shared_ptr<SegmentData>> ingested_;  // By segment.
   std::shared_ptr<const Placement> placement_;
-  std::optional<PassOrder> order_;
   std::optional<PassOrder> held_order_;
   std::map<uint32_t, Slot> slots_;
   std::optional<WaveRunner> waves_;  // Always set.

@@ -15,6 +15,12 @@ void Replica::ReceiveSnapshotRequest(uint32_t node, uint64_t min_generation) {
   }
 }
 
+bool Replica::CanTakeSnapshot() const {
+  if (IsEngineBusy()) return false;
+  return !ring_.IsLate() ||
+         (ring_.GetPass() == placement_->last_uncommitted_pass() && reporter_.IsPassFinished());
+}
+
 void Replica::TakeSnapshot() {
   auto send = [this, nodes = std::exchange(snapshot_requests_, {}),
                generation = placement_->generation()](const std::vector<Buffer>& engine_buffers) {
@@ -60,12 +66,18 @@ PeerBatch Replica::EncodeSnapshot(const std::vector<Buffer>& engine_buffers) con
         }),
         rows.mutable_data(), rows.size());
   }
+  if (retained_columns_) {
+    batch.message.mutable_snapshot()->set_has_retained_columns(true);
+    retained_columns_->AppendTo(batch.attachments);
+  }
   return batch;
 }
 
 std::optional<PassOrder> Replica::InstallSnapshot(const proto::job::Snapshot& snapshot,
                                                   std::vector<Buffer> attachments) {
   if (!snapshot.progress().has_pass()) return std::nullopt;
+  if (snapshot.has_retained_columns())
+    retained_columns_ = RetainedColumns::TakeFrom(attachments, context_.options, data_);
   RequireValid(attachments.size() >= snapshot.parcels_size() + size_t{2}, "the snapshot",
                "number of attachments");
   const auto parcels_end = attachments.begin() + snapshot.parcels_size();

@@ -137,9 +137,8 @@ uint32_t RingMember::GetFinishedSubEpochs(uint32_t pass) const {
 }
 
 uint64_t RingMember::CountFinishedBlocks(uint32_t pass) const {
-  return pass == pass_
-             ? std::reduce(finished_sub_epochs_.begin(), finished_sub_epochs_.end(), uint64_t{0})
-             : 0;
+  if (pass_ != pass) return pass_ > pass ? finished_sub_epochs_.size() * data_.grid.size : 0;
+  return std::reduce(finished_sub_epochs_.begin(), finished_sub_epochs_.end(), uint64_t{0});
 }
 
 proto::job::Progress RingMember::DescribeProgress(const std::vector<uint32_t>& sub_epochs) const {
@@ -208,7 +207,8 @@ std::vector<uint32_t> RingMember::ComputeSubEpochLimits(bool has_lease) {
   // Flow control also limits the first stripe, or else columns would accumulate in the segment.
   uint32_t limit = rotates_ ? sender_.GetSubEpochLimit() : data_.grid.size;
   // Training copies the rows that a snapshot shares. In the ring, the lag rule prevents that.
-  if (!has_lease || (!rotates_ && !joining_nodes_.empty() && !can_copy_rows_)) limit = 0;
+  const bool may_share_rows = !rotates_ && !joining_nodes_.empty() && !IsLate();
+  if (!has_lease || (may_share_rows && !can_copy_rows_)) limit = 0;
   std::vector<uint32_t> limits(finished_sub_epochs_.size(), limit);
   for (uint32_t index = 0; rotates_ && IsOwner() && index < limits.size(); ++index) {
     limits[index] = std::min(limits[index], lag_rule_.GetLimit(*pass_, index));

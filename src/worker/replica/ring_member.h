@@ -60,6 +60,10 @@ class RingMember {
   void FillBatches(PeerBatches& batches) { sender_.FillBatches(batches); }
 
   std::optional<uint32_t> GetPass() const { return pass_; }
+  // Whether it has not started a pass after Placement.last_uncommitted_pass.
+  bool IsLate() const {
+    return placement_->has_last_uncommitted_pass() && pass_ <= placement_->last_uncommitted_pass();
+  }
   // It is false from the installation of a snapshot until the lag rule holds for this replica.
   bool IsCaughtUp() const { return is_caught_up_; }
   // Returns the sub-epochs of `pass` that every stripe has finished.

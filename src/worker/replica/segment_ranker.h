@@ -1,5 +1,5 @@
-// Runs Pass::RankStripe for a segment's owner, after the engine has finished the pass. Only the
-// owner's statistics are summed, so a standby ranks only if it is promoted before the next pass.
+// Runs Pass::RankStripe for a segment's reporter, after the engine has finished the pass. Only the
+// reporter's statistics are summed, so no other replica ranks.
 #pragma once
 
 #include <atomic>

@@ -23,7 +23,6 @@ void StatisticsReducer::AddChild(uint32_t segment, uint32_t pass, Buffer statist
 std::optional<Buffer> StatisticsReducer::GetSum(uint32_t pass, const Buffer& own_statistics) {
   if (child_count_ == 0) return own_statistics;
   if (merged_pass_ == pass) return sum_;
-  children_.erase(children_.begin(), children_.lower_bound(pass));
   if (children_[pass].size() < child_count_) return std::nullopt;
   merged_pass_ = pass;
   sum_.reset();

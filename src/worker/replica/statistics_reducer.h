@@ -19,6 +19,9 @@ class StatisticsReducer {
 
   // Records the sum of a child's subtree. It may be for a pass that this segment has not begun.
   void AddChild(uint32_t segment, uint32_t pass, Buffer statistics);
+  void DropPassesBefore(uint32_t pass) {
+    children_.erase(children_.begin(), children_.lower_bound(pass));
+  }
 
   // Returns the sum of this segment's subtree in `pass`. If that is not ready, it returns nothing,
   // and starts the merge once every child has reported.

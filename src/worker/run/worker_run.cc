@@ -107,7 +107,12 @@ void WorkerRun::ReceiveCommand(const proto::job::Command& command, const Buffer&
     SetPlacement(ParseProto<Placement>(body.AsText()));
     if (ingest_ && !placement_->segments().empty()) ingest_->SetDatasetId(command.dataset().id());
   } else if (command.kind() == proto::job::Command::START_PASS) {
-    SetPass(body, command.is_checkpoint());
+    AddPass(body, command.is_checkpoint());
+    SetLag(command.lag());
+    // The pass cannot end early until the coordinator knows that the late workers have it.
+    if (const auto node = FindLocalNode(); node && IsLateNode(command.lag(), *node)) SendStatus();
+  } else if (command.kind() == proto::job::Command::SET_LAG) {
+    SetLag(command.lag());
   } else if (command.kind() == proto::job::Command::SAVE_PASS && host_) {
     host_->SetHeldPass({PassSpec::Decode(body), body, /*is_checkpoint=*/true});
   } else if (command.kind() == proto::job::Command::END_INGEST) {
@@ -182,26 +187,27 @@ void WorkerRun::CreateHost(uint32_t local_node,
           .network = network_,
           .copy_executor = context_.copy_executor,
           .cache = *restorer_,
+          .passes = passes_,
           .run = id_,
           .has_lease = [this] { return context_.link.HasLease(); },
           .get_busy_time = [this] { return executor_.GetTaskTime() / executor_.GetThreadCount(); },
           .on_replicas_changed = [this] { SendStatus(); }},
       segments);
-  if (order_) host_->SetPass(*std::exchange(order_, std::nullopt));
 }
 
-void WorkerRun::SetPass(const Buffer& encoded_spec, bool is_checkpoint) {
+void WorkerRun::AddPass(const Buffer& encoded_spec, bool is_checkpoint) {
   if (!training_start_) {
     training_start_ = {context_.loop.GetTime(), executor_.GetTaskTime(), GetTrainingByteCount()};
   }
   PassOrder order{PassSpec::Decode(encoded_spec), encoded_spec, is_checkpoint};
   if (page_cache_ && GetPass() && order.spec.index > GetPass()->spec.index)
     ReleaseInBackground(executor_, std::move(page_cache_));
-  if (host_) {
-    host_->SetPass(std::move(order));
-  } else if (!order_ || order.spec.index > order_->spec.index) {
-    order_ = std::move(order);
-  }
+  passes_.AddPass(std::move(order));
+}
+
+void WorkerRun::SetLag(const PassLag& lag) {
+  passes_.SetLag(lag);
+  if (host_) host_->RequestPoll();
 }
 
 void WorkerRun::SendPass(const std::string& digest) {

@@ -48,8 +48,9 @@ class WorkerRun {
   void CreateIngestHost();
   void SetPlacement(Placement placement);
   void CreateHost(uint32_t local_node, const std::vector<std::shared_ptr<SegmentData>>& segments);
-  void SetPass(const Buffer& encoded_spec, bool is_checkpoint);
-  const std::optional<PassOrder>& GetPass() const { return host_ ? host_->GetPass() : order_; }
+  void AddPass(const Buffer& encoded_spec, bool is_checkpoint);
+  void SetLag(const PassLag& lag);
+  const PassOrder* GetPass() const { return passes_.GetNewestPass(); }
   void SendPass(const std::string& digest);
   void RunTick();
   void SendStatus(Urgency urgency = Urgency::kAwaited);
@@ -80,10 +81,10 @@ class WorkerRun {
   uint64_t finished_task_count_ = 0;
   double cpu_seconds_ = 0;
   ReleaseHandle pass_fetch_;
+  PassQueue passes_;
 
   // The host exists once a placement lists this process; until then its input waits here.
   std::unique_ptr<ReplicaHost> host_;
-  std::optional<PassOrder> order_;
   std::vector<PeerBatch> early_batches_;
 
   // The counters' values when the first pass arrived.

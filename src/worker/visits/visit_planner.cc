@@ -62,21 +62,22 @@ uint32_t VisitPlanner::GetReach(uint32_t node, uint32_t column, uint32_t positio
   return std::min(position, limit);
 }
 
-bool VisitPlanner::IsAudited(uint32_t column, uint32_t segment) const {
+bool VisitPlanner::IsAudited(uint32_t column, uint32_t segment, const PeerLoads& loads) const {
   const uint64_t hash =
       HashCounter(HashCounter(HashCounter(parameters_.seed, parameters_.pass), column), segment);
   if (static_cast<double>(hash >> 11) * 0x1p-53 >= parameters_.audit_fraction) return false;
   return std::ranges::any_of(ListActiveNodes(*placement_, segment), [&](uint32_t node) {
     return node != parameters_.local_node && IsInSync(*placement_, segment, node) &&
+           !loads.late_nodes.contains(node) &&
            (!rule_.IsRetiring(node) || rule_.IsRetiring(parameters_.local_node));
   });
 }
 
-void VisitPlanner::PlanVisit(Visit& visit) const {
+void VisitPlanner::PlanVisit(Visit& visit, const PeerLoads& loads) const {
   const uint32_t column = visit.part.column;
   const uint32_t reach = GetReach(parameters_.local_node, column, visit.input.position);
   uint32_t end = visit.expected ? visit.expected->end_position : visit.input.position;
-  while (end < reach && !IsAudited(column, GetSegment(column, end))) {
+  while (end < reach && !IsAudited(column, GetSegment(column, end), loads)) {
     end = std::min(reach, parameters_.grid.GetSegmentEnd(column, end));
   }
   visit.end_position = end;
@@ -106,7 +107,8 @@ uint32_t VisitPlanner::SelectTrainer(uint32_t column, uint32_t position, bool is
                         stripe_cost * GetReach(node, column, position);
     return std::tuple(!IsInSync(*placement_, segment, node),
                       is_audited && node == parameters_.local_node, rule_.IsRetiring(node),
-                      loads.stalled_nodes.contains(node), deficit > 1, cost);
+                      loads.stalled_nodes.contains(node), loads.late_nodes.contains(node),
+                      deficit > 1, cost);
   };
   return std::ranges::min(ListActiveNodes(*placement_, segment), {}, rank_trainer);
 }

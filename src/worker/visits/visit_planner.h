@@ -42,6 +42,7 @@ struct PeerLoads {
 
   std::map<uint32_t, Peer> peers;
   std::set<uint32_t> stalled_nodes;  // They acknowledge nothing.
+  std::set<uint32_t> late_nodes;     // As in PassLag.
   // The times for which this worker has had a running visit, and an undelivered state.
   Duration compute_time{};
   Duration link_time{};
@@ -70,7 +71,7 @@ class VisitPlanner {
   uint32_t GetReach(uint32_t node, uint32_t column, uint32_t position) const;
 
   // Sets the two end positions of a local visit.
-  void PlanVisit(Visit& visit) const;
+  void PlanVisit(Visit& visit, const PeerLoads& loads) const;
 
   // Returns a holder of the column's next stripe: another worker than this one if `is_audited`.
   uint32_t SelectTrainer(uint32_t column, uint32_t position, bool is_audited,
@@ -81,7 +82,7 @@ class VisitPlanner {
   std::optional<uint32_t> SelectWitness(std::vector<uint32_t> nodes, const PeerLoads& loads) const;
 
  private:
-  bool IsAudited(uint32_t column, uint32_t segment) const;
+  bool IsAudited(uint32_t column, uint32_t segment, const PeerLoads& loads) const;
 
   const VisitParameters parameters_;
   const std::shared_ptr<const Placement> placement_;

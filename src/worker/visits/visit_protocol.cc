@@ -121,7 +121,7 @@ std::optional<Visit> VisitProtocol::StartVisit() {
   Visit visit{.part = ColumnPart::FromId(queued.part, parameters_.part_count),
               .input = part.state,
               .expected = queued.audit};
-  planner_->PlanVisit(visit);
+  planner_->PlanVisit(visit, loads_);
   const uint32_t block_count = visit.end_position - visit.input.position;
   if (uint64_t{unfinished_block_count_} + block_count > planner_->GetWindow()) {
     MakeRoom(block_count);

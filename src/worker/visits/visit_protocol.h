@@ -52,6 +52,8 @@ class VisitProtocol {
   void AdvanceTime(TimePoint now);
   // Parts and copies avoid these nodes.
   void SetStalledNodes(std::set<uint32_t> nodes);
+  // Parts avoid these nodes, where they would wait for the end of an earlier pass.
+  void SetLateNodes(std::set<uint32_t> nodes) { loads_.late_nodes = std::move(nodes); }
 
   // Returns the next visit to run, if there is one and the window has room for it. Call it only
   // while this worker has a lease, and the rows of all its in-sync replicas.

@@ -77,10 +77,11 @@ void VisitRunner::TakeFinalStates(PeerBatch& snapshot) {
   }
 }
 
-void VisitRunner::Poll(const std::shared_ptr<const Placement>& placement,
-                       const std::optional<PassOrder>& order, const SegmentData* data,
-                       std::span<Replica* const> replicas, bool has_lease) {
+void VisitRunner::Poll(const std::shared_ptr<const Placement>& placement, const PassQueue& passes,
+                       const SegmentData* data, std::span<Replica* const> replicas,
+                       bool has_lease) {
   if (placement != placement_) FollowPlacement(placement);
+  const PassOrder* order = passes.GetNewestPass();
   const std::optional<uint32_t> pass = order ? std::optional(order->spec.index) : std::nullopt;
   if (epoch_ && epoch_->pass != pass) epoch_.reset();
   std::erase_if(snapshot_states_, [&](const FinalState& state) { return state.pass != pass; });
@@ -89,6 +90,8 @@ void VisitRunner::Poll(const std::shared_ptr<const Placement>& placement,
     StartEpoch(*pass, data->grid, GetColumnPartCount(context_, *data));
   }
   if (epoch_) {
+    const auto& late_nodes = passes.GetLag().late_nodes();
+    epoch_->protocol->SetLateNodes({late_nodes.begin(), late_nodes.end()});
     epoch_->protocol->AdvanceTime(context_.loop.GetTime());
     ExchangeInventory();
   }

@@ -38,11 +38,11 @@ class VisitRunner {
   void TakeFinalStates(PeerBatch& snapshot);
   void ResendReports() { is_inventory_sent_ = false; }
 
-  // `order` is the newest pass, if any, and `data` is that of any segment, or null until the worker
-  // has one. No visit starts without `has_lease`. Throws kCorruption.
-  void Poll(const std::shared_ptr<const Placement>& placement,
-            const std::optional<PassOrder>& order, const SegmentData* data,
-            std::span<Replica* const> replicas, bool has_lease);
+  // It follows the newest pass, even while the replicas are in earlier ones. `data` is that of any
+  // segment, or null until the worker has one. No visit starts without `has_lease`. Throws
+  // kCorruption.
+  void Poll(const std::shared_ptr<const Placement>& placement, const PassQueue& passes,
+            const SegmentData* data, std::span<Replica* const> replicas, bool has_lease);
 
   // Adds to what the replicas have described.
   void DescribeStatus(proto::job::WorkerStatus& status) const;

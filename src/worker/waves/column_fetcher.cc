@@ -75,13 +75,15 @@ Duration ColumnFetcher::GetReplyTimeout() const {
 
 // Among nearly equal servers it prefers the previous one, and then the last standby, which also
 // has the next two home segments in the order of the waves. So a worker has few peers.
-std::optional<uint32_t> ColumnFetcher::ChooseServer(const PendingFetch& pending) {
+std::optional<uint32_t> ColumnFetcher::ChooseServer(const PendingFetch& pending,
+                                                    const PassLag& lag) {
   std::vector<uint32_t> nodes =
       ListFeeders(*placement_, pending.fetch.segment, context_.local_node);
-  std::erase_if(nodes, [&](uint32_t node) {
-    return std::ranges::count(pending.nodes, node) > 0 ||
-           servers_[node].table_bytes >= kMaxBytesPerServer;
-  });
+  std::erase_if(nodes, [&](uint32_t node) { return std::ranges::count(pending.nodes, node) > 0; });
+  const auto is_late = std::bind_front(IsLateNode, std::cref(lag));
+  if (!std::ranges::all_of(nodes, is_late)) std::erase_if(nodes, is_late);
+  std::erase_if(nodes,
+                [&](uint32_t node) { return servers_[node].table_bytes >= kMaxBytesPerServer; });
   if (nodes.empty()) return std::nullopt;
   const TimePoint overdue_time = context_.loop.GetTime() - GetReplyTimeout();
   return std::ranges::min(nodes | std::views::reverse, {}, [&](uint32_t node) {
@@ -102,7 +104,7 @@ size_t ColumnFetcher::CountAwaitedServers() const {
   return nodes.size();
 }
 
-void ColumnFetcher::Poll() {
+void ColumnFetcher::Poll(const PassLag& lag) {
   PeerBatches batches;
   const TimePoint now = context_.loop.GetTime();
   std::optional<TimePoint> next_timeout;
@@ -113,7 +115,7 @@ void ColumnFetcher::Poll() {
     const ColumnFetch& fetch = pending.fetch;
     const bool is_due =
         pending.nodes.empty() || (may_repeat && now >= pending.requested_at + GetReplyTimeout());
-    if (const std::optional<uint32_t> node = is_due ? ChooseServer(pending) : std::nullopt) {
+    if (const std::optional<uint32_t> node = is_due ? ChooseServer(pending, lag) : std::nullopt) {
       *batches[*node].message.add_column_requests() = fetch.request;
       Server& server = servers_[last_server_ = *node];
       server.table_bytes += fetch.table_bytes;

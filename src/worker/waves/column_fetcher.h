@@ -39,7 +39,8 @@ class ColumnFetcher {
   void AddFetch(ColumnFetch fetch);
   void ReceiveReply(PeerBatch reply);  // Throws kCorruption.
 
-  void Poll();
+  // A late node is asked only after the others.
+  void Poll(const PassLag& lag = {});
 
  private:
   struct PendingFetch {
@@ -56,7 +57,7 @@ class ColumnFetcher {
     std::map<uint64_t, OutstandingRequest> requests;  // By id, cancelled ones included.
   };
 
-  std::optional<uint32_t> ChooseServer(const PendingFetch& pending);
+  std::optional<uint32_t> ChooseServer(const PendingFetch& pending, const PassLag& lag);
   size_t CountAwaitedServers() const;  // It stops counting once there are too many to bypass.
   Duration GetReplyTimeout() const;
   void ScheduleTimeout(TimePoint time);

@@ -44,12 +44,10 @@ void ColumnServer::Receive(uint32_t node, const proto::job::PeerMessage& message
   }
 }
 
-void ColumnServer::Poll(uint32_t pass, const LentSegments& segments) {
+void ColumnServer::Poll(uint32_t first_pass, const LentSegments& segments) {
   for (auto request = requests_.begin();
        request != requests_.end() && undelivered_bytes_ < kMaxUndeliveredBytes;) {
-    const uint32_t request_pass = request->content.pass();
-    const bool has_ended =
-        request_pass < pass || (request_pass == pass && TryServe(*request, segments));
+    const bool has_ended = request->content.pass() < first_pass || TryServe(*request, segments);
     request = has_ended ? requests_.erase(request) : std::next(request);
   }
 }
@@ -58,6 +56,7 @@ bool ColumnServer::TryServe(Request& request, const LentSegments& segments) {
   if (segments.empty()) return false;
   const LentSegment& lent = *segments.begin()->second;
   proto::job::ColumnRequest& content = request.content;
+  if (content.pass() != lent.pass_index) return false;
   RequireValid(content.columns_size() > 0 && content.columns_size() == content.bitmaps_size(),
                kRequestSubject, "number of columns");
   const auto columns = std::make_shared<std::vector<Buffer>>();

@@ -9,7 +9,7 @@
 namespace dsgd {
 
 // A request waits until its segment is lent, and while too many bytes of replies are undelivered.
-// Each gets one reply, unless its pass or its generation ends first.
+// Each gets one reply, unless its pass commits or its generation ends first.
 class ColumnServer {
  public:
   explicit ColumnServer(const WaveContext& context) : context_(context) {}
@@ -18,8 +18,9 @@ class ColumnServer {
   void Reset();
   void Receive(uint32_t node, const proto::job::PeerMessage& message);
 
-  // Serves the requests of `pass`, and drops those of earlier ones. Throws kCorruption.
-  void Poll(uint32_t pass, const LentSegments& segments);
+  // Serves the requests for the pass of `segments`, and drops those of the passes before
+  // `first_pass`. Throws kCorruption.
+  void Poll(uint32_t first_pass, const LentSegments& segments);
 
  private:
   struct Request {

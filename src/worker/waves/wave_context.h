@@ -14,7 +14,7 @@
 
 namespace dsgd {
 
-// The worker's segments whose stripes have begun the current user epoch, by index.
+// The worker's segments whose stripes have begun the newest user epoch, by index.
 using LentSegments = std::map<uint32_t, std::shared_ptr<const LentSegment>>;
 
 // Returns the packed home column `column`, or null if none of `segments` has it.

@@ -63,27 +63,39 @@ void WaveRunner::EndPass() {
                                  std::exchange(arenas_, {})));
 }
 
-void WaveRunner::Poll(const PassSpec& pass, const std::vector<Replica*>& replicas) {
-  if (pass_ != pass.index || replicas.empty()) EndPass();
+void WaveRunner::Poll(const PassLag& lag, const std::vector<Replica*>& replicas) {
+  std::optional<uint32_t> pass;  // The newest user epoch. Any earlier one has committed.
   LentSegments segments;
   for (const Replica* replica : replicas) {
-    const std::shared_ptr<const LentSegment>& lent = replica->GetLentSegment();
-    if (lent && lent->pass_index == pass.index && pass.solved_side == Side::kUsers) {
-      segments[lent->data->segment] = lent;
-    }
+    const std::shared_ptr<const LentSegment> lent = replica->FindColumnSource();
+    if (!lent || lent->pass_index < pass) continue;
+    if (std::exchange(pass, lent->pass_index) != lent->pass_index) segments.clear();
+    segments[lent->data->segment] = lent;
   }
-  server_.Poll(pass.index, segments);
+  std::vector<Replica*> readers;
+  std::ranges::copy_if(replicas, std::back_inserter(readers), [&](Replica* replica) {
+    return pass && replica->GetRing().GetPass() <= pass;
+  });
+  // One that waits for the save of its rows has released its segment.
+  std::erase_if(readers, [&](const Replica* replica) {
+    return segments.contains(replica->GetSegment()) && !replica->GetLentSegment();
+  });
+  if (pass_ != pass || readers.empty()) EndPass();
+  server_.Poll(lag.first_uncommitted_pass(), segments);
   // A replica that began later than the others would need its own transfer of every column.
-  if (!segments.empty() && segments.size() == replicas.size()) {
-    pass_ = pass.index;
-    OpenWaves(replicas, segments);
+  const auto has_begun = [&](const Replica* replica) {
+    return segments.contains(replica->GetSegment());
+  };
+  if (!readers.empty() && std::ranges::all_of(readers, has_begun)) {
+    pass_ = pass;
+    OpenWaves(readers, segments);
   }
   DeliverWaves(replicas);
-  fetcher_.Poll();
+  fetcher_.Poll(lag);
 }
 
 void WaveRunner::OpenWaves(const std::vector<Replica*>& replicas, const LentSegments& segments) {
-  const auto lent = std::views::values(segments);
+  const auto lent = replicas | std::views::transform(&Replica::GetLentSegment);
   if (planner_.SetSegments({lent.begin(), lent.end()})) {
     uint64_t memory_bytes = 0;
     for (const Replica* replica : replicas) memory_bytes += replica->GetWaveMemoryBytes();

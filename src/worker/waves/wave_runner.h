@@ -31,8 +31,8 @@ class WaveRunner {
   // Takes such a message of the current generation. Throws kCorruption.
   void Receive(PeerBatch batch);
 
-  // `pass` is the newest one. Throws kCorruption.
-  void Poll(const PassSpec& pass, const std::vector<Replica*>& replicas);
+  // Throws kCorruption.
+  void Poll(const PassLag& lag, const std::vector<Replica*>& replicas);
 
  private:
   // A wave whose rows are arriving.
@@ -50,6 +50,7 @@ class WaveRunner {
   using Part = std::vector<size_t>;
 
   void EndPass();
+  // `replicas` are those in the user epoch, and `segments` also has those that have left it.
   void OpenWaves(const std::vector<Replica*>& replicas, const LentSegments& segments);
   void FetchPart(OpenWave& wave, Part part, const LentSegments& segments);
   void FillPart(OpenWave& wave, Part part, std::vector<Buffer> columns, bool selects_rows);

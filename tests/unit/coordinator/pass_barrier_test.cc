@@ -9,6 +9,8 @@ proto::job::PassReport CreateReport(uint64_t generation, uint32_t pass) {
   proto::job::PassReport report;
   report.set_generation(generation);
   report.set_pass(pass);
+  report.add_digests(7);
+  report.add_stripes();
   return report;
 }
 
