@@ -33,7 +33,14 @@ using shuffle::Outbox;
 using shuffle::Pipeline;
 
 // No further split, batch of rows or shard is started while this many bytes wait for the network.
-constexpr uint64_t kMaxUndeliveredBytes = uint64_t{32} << 20;
+// Each batch has rows for every peer, so a queue that cannot hold a slow peer's backlog would make
+// all workers send at that peer's rate (journal/design/ingest-bytes.md).
+uint64_t GetMaxUndeliveredBytes(const Pipeline& pipeline) {
+  constexpr uint64_t kMinBytes = uint64_t{32} << 20;
+  constexpr uint64_t kBytesPerWorker = uint64_t{4} << 20;
+  return std::max(kMinBytes, std::min(kBytesPerWorker * pipeline.GetSpec().worker_count,
+                                      pipeline.GetSpareByteCount() / 16));
+}
 
 // The checks during ingest know only a part of the job, so a refusal takes its amount from a
 // sample.
@@ -71,8 +78,9 @@ class BundleQueue {
     return std::exchange(bundles_, {});
   }
 
-  void SetUndeliveredByteCount(uint64_t byte_count) {
+  void SetUndeliveredByteCount(uint64_t byte_count, uint64_t max_byte_count) {
     const std::lock_guard lock(mutex_);
+    max_undelivered_bytes_ = max_byte_count;
     undelivered_bytes_ = byte_count;
     has_progressed_.notify_all();
   }
@@ -82,7 +90,7 @@ class BundleQueue {
     if (std::this_thread::get_id() == loop_thread_) return true;
     std::unique_lock lock(mutex_);
     return has_progressed_.wait_for(lock, std::chrono::milliseconds(5), [this] {
-      return queued_bytes_ + undelivered_bytes_ < kMaxUndeliveredBytes;
+      return queued_bytes_ + undelivered_bytes_ < max_undelivered_bytes_;
     });
   }
 
@@ -93,6 +101,7 @@ class BundleQueue {
   std::vector<shuffle::Bundle> bundles_;
   uint64_t queued_bytes_ = 0;
   uint64_t undelivered_bytes_ = 0;  // Of the bundles that the loop has taken.
+  uint64_t max_undelivered_bytes_ = UINT64_MAX;
 };
 
 struct TaskGroup {
@@ -183,7 +192,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
           std::min(spec_.max_retained_bytes, pipeline_->GetSpareByteCount())) {
         StopRetaining();
       }
-      reading_.bundles->SetUndeliveredByteCount(collective_.GetUndeliveredByteCount());
+      reading_.bundles->SetUndeliveredByteCount(collective_.GetUndeliveredByteCount(), GetMaxUndeliveredBytes(*pipeline_));
     } catch (...) {
       error_ = GetCurrentError();
     }
@@ -427,7 +436,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
 
   bool CanStartTask(const TaskGroup& group) const {
     return !is_stopped_ && group.running_count < executor_.GetThreadCount() &&
-           collective_.GetUndeliveredByteCount() < kMaxUndeliveredBytes;
+           collective_.GetUndeliveredByteCount() < GetMaxUndeliveredBytes(*pipeline_);
   }
 
   // Starts as many of the round's shards as the threads, the memory and the network allow. Returns

@@ -15,7 +15,7 @@ namespace {
 
 using proto::ingest::PacketHeader;
 
-// Messages for a peer with this much in flight wait and are combined.
+// Messages for a peer with this much in flight wait, and are combined into packets of this size.
 constexpr uint64_t kPeerWindowBytes = uint64_t{8} << 20;
 
 // A relay would otherwise forward each packet as one small packet per group member. The bundles
@@ -291,7 +291,9 @@ std::vector<Collective::Transmission> Collective::TakeTransmissions() {
     Transmission& transmission =
         transmissions.emplace_back(Transmission{.peer = index, .generation = generation_});
     PacketHeader header;
-    for (Message& message : std::exchange(peer.queue, {})) {
+    size_t sent_count = 0;
+    while (sent_count < peer.queue.size() && transmission.byte_count < kPeerWindowBytes) {
+      Message& message = peer.queue[sent_count++];
       PacketHeader::Entry& entry = *header.add_entries();
       entry.set_kind(static_cast<PacketHeader::Kind>(message.kind));
       entry.set_round(message.round);
@@ -301,7 +303,9 @@ std::vector<Collective::Transmission> Collective::TakeTransmissions() {
       transmission.packet.attachments.push_back(std::move(message.bytes));
     }
     transmission.packet.header = header.SerializeAsString();
-    peer.queued_bytes = 0;
+    peer.queue.erase(peer.queue.begin(), peer.queue.begin() + static_cast<ptrdiff_t>(sent_count));
+    if (!peer.queue.empty()) queued_peers_.insert(index);
+    peer.queued_bytes -= transmission.byte_count;
     peer.in_flight_bytes += transmission.byte_count;
   }
   return transmissions;
