@@ -192,7 +192,8 @@ class Ingest::State : public std::enable_shared_from_this<State> {
           std::min(spec_.max_retained_bytes, pipeline_->GetSpareByteCount())) {
         StopRetaining();
       }
-      reading_.bundles->SetUndeliveredByteCount(collective_.GetUndeliveredByteCount(), GetMaxUndeliveredBytes(*pipeline_));
+      reading_.bundles->SetUndeliveredByteCount(collective_.GetUndeliveredByteCount(),
+                                                GetMaxUndeliveredBytes(*pipeline_));
     } catch (...) {
       error_ = GetCurrentError();
     }

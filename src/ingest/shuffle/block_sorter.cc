@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <mutex>
 #include <numeric>
 #include <utility>
 #include <vector>
@@ -16,6 +17,7 @@ namespace {
 
 constexpr size_t kUserPrefetchDistance = 4;
 constexpr size_t kRatingsPerCacheLine = 8;
+constexpr size_t kRatingsPerTask = 1 << 17;
 
 // Consecutive ratings, in arrays that stay in the L1 cache.
 struct RatingChunk {
@@ -30,12 +32,33 @@ struct RatingChunk {
   std::array<float, kCapacity> values;
 };
 
-// Calls visit(chunk) for all ratings in order, and before that prefetch_item(item) for each.
-void VisitChunks(std::span<const std::span<ItemValue>> ratings, const auto& prefetch_item,
-                 const auto& visit) {
+// Consecutive users, whose ratings one task distributes to the columns within a core's cache.
+struct UserRange {
+  uint32_t first_user = 0;
+  uint32_t end_user = 0;
+  // The range's records of column c start at offsets[c]. Those without a row follow the last
+  // column.
+  std::vector<uint32_t> offsets;
+};
+
+std::vector<UserRange> DivideUsers(std::span<const std::span<ItemValue>> ratings) {
+  std::vector<UserRange> ranges;
+  for (uint32_t user = 0; user < ratings.size();) {
+    UserRange& range = ranges.emplace_back(UserRange{user});
+    for (size_t count = 0; user < ratings.size() && count < kRatingsPerTask; ++user)
+      count += ratings[user].size();
+    range.end_user = user;
+  }
+  return ranges;
+}
+
+// Calls visit(chunk) for the ratings of `range` in order, and before that prefetch_item(item) for
+// each.
+void VisitChunks(std::span<const std::span<ItemValue>> ratings, const UserRange& range,
+                 const auto& prefetch_item, const auto& visit) {
   RatingChunk chunk;
   size_t size = 0;
-  for (uint32_t user = 0; user < ratings.size(); ++user) {
+  for (uint32_t user = range.first_user, end_user = range.end_user; user < end_user; ++user) {
     // Users are in hash order, so each one's ratings start with a cache miss.
     const std::span<ItemValue> later =
         ratings[std::min(user + kUserPrefetchDistance, ratings.size() - 1)];
@@ -112,38 +135,84 @@ class RecordSorter {
   std::vector<Record> scratch_;
 };
 
-// `ratings` have positions and final values. offsets[c + 1] is the start of column c.
+// `ratings` have positions and final values. offsets[c + 1] is the start of column c, until it
+// returns.
 template <typename Record>
-SortedBlocks PackRatings(std::span<const std::span<ItemValue>> ratings, uint32_t column_count,
-                         std::vector<uint32_t> offsets, const RecordLayout layout,
-                         const ValueCoder& coder) {
-  Array<Record> records(offsets.back() + kRatingsPerCacheLine);
-  uint32_t* const cursors = offsets.data() + 1;
+void DistributeRecords(std::span<const std::span<ItemValue>> ratings, const RecordLayout layout,
+                       const ValueCoder& coder, UserRange& range, Record* records) {
+  uint32_t* const cursors = range.offsets.data() + 1;
   const auto index_mask = static_cast<uint32_t>((uint64_t{1} << layout.item_bits) - 1);
+  // The order of the writes is random, so this loads their cache lines in sequence.
+  std::fill(records + range.offsets.front(), records + range.offsets.back(), 0);
   VisitChunks(
-      ratings, [](uint32_t /*position*/) {},
-      [&, first_record = records.data()](RatingChunk& chunk) {
+      ratings, range, [](uint32_t /*position*/) {},
+      [=, &coder](RatingChunk& chunk) {
         std::array<uint32_t, RatingChunk::kCapacity> codes;
         coder.ComputeCodes(chunk.GetValues(), codes.data());
         for (size_t index = 0, size = chunk.size; index < size; ++index) {
           const uint32_t position = chunk.items[index];
-          Record* const output = first_record + cursors[position >> layout.item_bits]++;
-          // The hardware does not prefetch this many streams.
-          __builtin_prefetch(output + kRatingsPerCacheLine, 1);
-          *output =
+          records[cursors[position >> layout.item_bits]++] =
               layout.CreateRecord<Record>(position & index_mask, chunk.users[index], codes[index]);
         }
       });
-  SortedBlocks result = {.rating_count = offsets[column_count]};
-  BlockTableWriter writer(layout, result.rating_count, column_count);
-  RecordSorter<Record> sorter(layout);
-  for (uint32_t column = 0; column < column_count; ++column) {
-    const std::span block(records.data() + offsets[column], records.data() + offsets[column + 1]);
-    writer.AppendBlock(sorter.Sort(block));
-    result.largest_block_ratings = std::max<uint64_t>(result.largest_block_ratings, block.size());
+}
+
+// Sets `block` to the records of `column`, in order of their users.
+template <typename Record>
+void GatherBlock(std::span<const UserRange> ranges, const Record* records, size_t column,
+                 Record* block) {
+  constexpr size_t kRangePrefetchDistance = 4;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const uint32_t* later =
+        &ranges[(index + kRangePrefetchDistance) % ranges.size()].offsets[column];
+    const uint32_t end = std::min<uint32_t>(later[1], later[0] + 16 * kRatingsPerCacheLine);
+    for (size_t position = later[0]; position < end; position += kRatingsPerCacheLine)
+      __builtin_prefetch(&records[position]);
+    const uint32_t* const bounds = &ranges[index].offsets[column];
+    block = std::copy(records + bounds[0], records + bounds[1], block);
   }
+}
+
+// `ratings` have positions and final values. offsets[c + 2] is each range's count in column c.
+template <typename Record>
+SortedBlocks PackRatings(std::span<const std::span<ItemValue>> ratings, uint32_t column_count,
+                         std::span<UserRange> ranges, const RecordLayout layout,
+                         const ValueCoder& coder, Executor& executor) {
+  std::vector<size_t> block_sizes(column_count);
+  uint32_t record_count = 0;
+  for (UserRange& range : ranges) {
+    for (size_t column = 0; column < column_count; ++column)
+      block_sizes[column] += range.offsets[column + 2];
+    range.offsets[0] = record_count;
+    std::partial_sum(range.offsets.begin(), range.offsets.end(), range.offsets.begin());
+    record_count = range.offsets.back();
+  }
+  Array<Record> records(record_count);
+  RunParallelFor(executor, ranges.size(), [&](size_t index) {
+    DistributeRecords(ratings, layout, coder, ranges[index], records.data());
+  });
+  SortedBlocks result = {.rating_count = std::reduce(block_sizes.begin(), block_sizes.end()),
+                         .largest_block_ratings = std::ranges::max(block_sizes)};
+  std::vector<BlockTableWriter> writers;
+  std::vector<size_t> first_columns = {0};
+  for (size_t column = 0; column < column_count; first_columns.push_back(column)) {
+    size_t rating_count = 0;
+    for (; column < column_count && rating_count < kRatingsPerTask; ++column)
+      rating_count += block_sizes[column];
+    writers.emplace_back(layout, rating_count, column - first_columns.back());
+  }
+  RunParallelFor(executor, writers.size(), [&](size_t index) {
+    const std::span sizes(&block_sizes[first_columns[index]],
+                          first_columns[index + 1] - first_columns[index]);
+    Array<Record> block(std::ranges::max(sizes));
+    RecordSorter<Record> sorter(layout);
+    for (size_t column = first_columns[index]; const size_t size : sizes) {
+      GatherBlock<Record>(ranges, records.data(), column++, block.data());
+      writers[index].AppendBlock(sorter.Sort({block.data(), size}));
+    }
+  });
   records = {};
-  result.table = std::move(writer).Finish(coder);
+  result.table = BlockTableWriter::Join(writers, coder);
   return result;
 }
 
@@ -188,31 +257,36 @@ ItemPositions LocateItems(const SegmentItems& items, const SegmentRoutes& routes
 
 SortedBlocks SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositions& items,
                         const std::function<void(std::span<float>)>& convert_values,
-                        float value_spacing) {
+                        float value_spacing, Executor& executor) {
   const uint32_t* const positions = items.positions.data();
   const uint32_t index_bits = items.index_bits;
-  std::vector<uint32_t> offsets(items.column_count + 3);
+  std::vector<UserRange> ranges = DivideUsers(ratings);
   ValueCoder coder;
-  VisitChunks(
-      ratings, [=](uint32_t item) { __builtin_prefetch(positions + item, 0, 2); },
-      [&, counts = offsets.data() + 2](RatingChunk& chunk) {
-        convert_values(chunk.GetValues());
-        coder.CountValues(chunk.GetValues());
-        const size_t size = chunk.size;
-        // Two loops, since a counter whose address waits for memory would delay the later loads.
-        for (size_t index = 0; index < size; ++index) {
-          chunk.items[index] = positions[chunk.items[index]];
-          *chunk.ratings[index] = {chunk.items[index], chunk.values[index]};
-        }
-        for (size_t index = 0; index < size; ++index) ++counts[chunk.items[index] >> index_bits];
-      });
-  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  std::mutex coder_mutex;
+  RunParallelFor(executor, ranges.size(), [&](size_t range) {
+    ranges[range].offsets.resize(items.column_count + 3);
+    VisitChunks(
+        ratings, ranges[range], [=](uint32_t item) { __builtin_prefetch(positions + item, 0, 2); },
+        [&, counts = ranges[range].offsets.data() + 2](RatingChunk& chunk) {
+          convert_values(chunk.GetValues());
+          std::unique_lock lock(coder_mutex);
+          coder.CountValues(chunk.GetValues());
+          lock.unlock();
+          const size_t size = chunk.size;
+          // Two loops, since a counter whose address waits for memory would delay the later loads.
+          for (size_t index = 0; index < size; ++index) {
+            chunk.items[index] = positions[chunk.items[index]];
+            *chunk.ratings[index] = {chunk.items[index], chunk.values[index]};
+          }
+          for (size_t index = 0; index < size; ++index) ++counts[chunk.items[index] >> index_bits];
+        });
+  });
   coder.ChooseCoding(value_spacing);
   const RecordLayout layout = {
       index_bits, static_cast<uint32_t>(std::bit_width(ratings.size() - 1)), coder.GetCodeBits()};
   return (layout.IsWide() ? PackRatings<WideRecord>
-                          : PackRatings<uint64_t>)(ratings, items.column_count, std::move(offsets),
-                                                   layout, coder);
+                          : PackRatings<uint64_t>)(ratings, items.column_count, ranges, layout,
+                                                   coder, executor);
 }
 
 }  // namespace dsgd::shuffle

@@ -35,6 +35,6 @@ struct SortedBlocks {
 // without a row. `value_spacing` is as in ValueCoder.
 SortedBlocks SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositions& items,
                         const std::function<void(std::span<float>)>& convert_values,
-                        float value_spacing);
+                        float value_spacing, Executor& executor);
 
 }  // namespace dsgd::shuffle

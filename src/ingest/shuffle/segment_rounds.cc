@@ -98,6 +98,7 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
       context.spec.worker_index, context.HasEvaluationRoutes(facts), context.executor);
   const StripeContext stripe_context = {
       .summary = facts.summary,
+      .executor = context.executor,
       .user_hash_key = context.GetKey(Side::kUsers),
       .items = LocateItems(*previous.items, routes, context.executor),
       .is_refit = context.spec.options.refit && !facts.holdout,

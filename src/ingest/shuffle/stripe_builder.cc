@@ -77,7 +77,8 @@ SortedBlocks BuildBlocks(StripeGroups& groups, const std::vector<GroupUser>& use
       is_trained && !has_weights
           ? GetValueSpacing(summary.value_stddev, GetTraits(context.objective).value_fraction_bits)
           : 0;
-  SortedBlocks result = SortBlocks(ratings, context.items, convert_values, spacing);
+  SortedBlocks result =
+      SortBlocks(ratings, context.items, convert_values, spacing, context.executor);
   for (RatingGroup& group : groups) group.*role = {};
   return result;
 }

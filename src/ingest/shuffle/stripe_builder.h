@@ -16,6 +16,7 @@ namespace dsgd::shuffle {
 // What the stripes of one segment share.
 struct StripeContext {
   const DatasetSummary& summary;  // With the value statistics.
+  Executor& executor;             // Its idle threads help with a stripe.
   uint64_t user_hash_key;
   ItemPositions items;
   bool is_refit = false;

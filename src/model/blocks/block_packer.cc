@@ -108,8 +108,7 @@ BlockTableWriter::BlockTableWriter(RecordLayout layout, uint64_t rating_count, s
       sizeof(PackedGroupHeader) +
       CountFieldBytes(kRatingsPerGroup, layout.item_bits + layout.user_bits + layout.code_bits);
   scratch_ = AllocateScratchBuffer((CountGroups(rating_count) + column_count) * group_bytes +
-                                   column_count * sizeof(PackedBlockHeader) + kMaxOverrunBytes +
-                                   kBlockPaddingBytes);
+                                   column_count * sizeof(PackedBlockHeader) + kMaxOverrunBytes);
 }
 
 void BlockTableWriter::AppendBlock(std::span<const uint64_t> records) {
@@ -122,12 +121,21 @@ void BlockTableWriter::AppendBlock(std::span<const WideRecord> records) {
                      scratch_.data());
 }
 
-BlockTable BlockTableWriter::Finish(const ValueCoder& coder) && {
-  const uint64_t byte_count = offsets_.back();
-  if (byte_count == 0) return {};
-  std::memset(scratch_.mutable_data() + byte_count, 0, kBlockPaddingBytes);
-  return {Buffer::FromVector(std::move(offsets_)),
-          Buffer::CopyFrom(scratch_.data(), byte_count + kBlockPaddingBytes), coder.EncodeCoding()};
+BlockTable BlockTableWriter::Join(std::span<const BlockTableWriter> writers,
+                                  const ValueCoder& coder) {
+  std::vector<uint64_t> offsets = {0};
+  for (const BlockTableWriter& writer : writers) {
+    const uint64_t first_offset = offsets.back();
+    for (const uint64_t offset : std::span(writer.offsets_).subspan(1))
+      offsets.push_back(first_offset + offset);
+  }
+  if (offsets.back() == 0) return {};
+  Buffer entries = Buffer::Allocate(offsets.back() + kBlockPaddingBytes);
+  std::byte* output = entries.mutable_data();
+  for (const BlockTableWriter& writer : writers)
+    output = std::copy_n(writer.scratch_.data(), writer.offsets_.back(), output);
+  std::memset(output, 0, kBlockPaddingBytes);
+  return {Buffer::FromVector(std::move(offsets)), std::move(entries), coder.EncodeCoding()};
 }
 
 float GetValueSpacing(double value_stddev, int fraction_bits) {
@@ -167,7 +175,7 @@ BlockTable PackBlocks(const UnpackedBlockTable& table, float value_spacing) {
     });
     writer.AppendBlock(records);
   }
-  return std::move(writer).Finish(coder);
+  return BlockTableWriter::Join({&writer, 1}, coder);
 }
 
 }  // namespace dsgd

@@ -28,7 +28,7 @@ struct RecordLayout {
   uint32_t code_bits = 0;
 };
 
-// Packs the blocks of one stripe, in the order of their columns.
+// Packs consecutive blocks of one stripe, in the order of their columns.
 class BlockTableWriter {
  public:
   // All blocks together have at most `rating_count` ratings.
@@ -37,7 +37,8 @@ class BlockTableWriter {
   // `records` ascend.
   void AppendBlock(std::span<const uint64_t> records);
   void AppendBlock(std::span<const WideRecord> records);
-  BlockTable Finish(const ValueCoder& coder) &&;
+  // `writers` have all blocks of the stripe, in order.
+  static BlockTable Join(std::span<const BlockTableWriter> writers, const ValueCoder& coder);
 
  private:
   const RecordLayout layout_;

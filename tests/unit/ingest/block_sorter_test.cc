@@ -5,22 +5,26 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/thread_pool.h"
+
 namespace dsgd::shuffle {
 namespace {
 
-// The values need 32 bits, so 20 index bits exceed a 64-bit record and 8 do not.
+// The values need 32 bits, so 20 index bits exceed a 64-bit record and 8 do not. The larger
+// inputs take several tasks, and the last one's blocks are too large for the radix sort.
 TEST(BlockSorterTest, SortsNarrowAndWideRecordsAndDropsItemsWithoutARow) {
-  constexpr uint32_t kUserCount = 5000;
   constexpr uint32_t kItemCount = 90;
   constexpr uint32_t kColumnCount = 2;
-  for (const uint32_t index_bits : {8, 20}) {
+  ThreadPool pool(3);
+  for (const auto& [index_bits, user_count] :
+       {std::pair(8U, 5000U), {20, 5000}, {8, 60'000}, {20, 100'000}}) {
     ItemPositions items = {Array<uint32_t>(kItemCount), kColumnCount, index_bits};
     const auto get_index = [&](uint32_t item) { return (1U << index_bits) - 1 - 2 * item; };
     for (uint32_t item = 0; item < kItemCount; ++item)
       items.positions[item] = item % 3 << index_bits | get_index(item);
-    std::vector<std::vector<ItemValue>> ratings(kUserCount);
+    std::vector<std::vector<ItemValue>> ratings(user_count);
     std::vector<std::tuple<uint32_t, uint32_t, uint32_t, float>> expected;
-    for (uint32_t user = 0; user < kUserCount; ++user) {
+    for (uint32_t user = 0; user < user_count; ++user) {
       for (uint32_t item = user % 31; item < kItemCount; item += 31) {
         const float value = static_cast<float>(user * kItemCount + item) / 7;
         ratings[user].push_back({item, -value});
@@ -33,7 +37,7 @@ TEST(BlockSorterTest, SortsNarrowAndWideRecordsAndDropsItemsWithoutARow) {
     };
     const SortedBlocks blocks =
         SortBlocks(std::vector<std::span<ItemValue>>(ratings.begin(), ratings.end()), items,
-                   negate_values, /*value_spacing=*/0);
+                   negate_values, /*value_spacing=*/0, pool);
     decltype(expected) actual;
     for (uint32_t column = 0; column < kColumnCount; ++column) {
       VisitRatings(blocks.table.DecodeBlock(column),

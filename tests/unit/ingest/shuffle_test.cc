@@ -479,6 +479,19 @@ TEST(CollectiveTest, CombinesSmallBundles) {
   EXPECT_EQ(collective.TakeTransmissions().at(0).byte_count, 4 * (8 << 10));
 }
 
+TEST(CollectiveTest, SendsABacklogInPacketsOfOneWindow) {
+  Collective collective(2, 0, 4, 80);
+  collective.TakeTransmissions();
+  const Buffer bundle = Buffer::Allocate(1 << 20);
+  for (int count = 0; count < 20; ++count) collective.SendBundle(1, {1, bundle});
+  for (const uint64_t byte_count : {8 << 20, 8 << 20, 4 << 20}) {
+    EXPECT_EQ(collective.TakeTransmissions().at(0).byte_count, byte_count);
+    EXPECT_TRUE(collective.TakeTransmissions().empty());
+    collective.MarkDelivered(1, byte_count, 0);
+  }
+  EXPECT_EQ(collective.GetUndeliveredByteCount(), 0);
+}
+
 TEST(CollectiveTest, RejectsMalformedPackets) {
   const auto receive = [](uint32_t sender, PacketHeader::Kind kind, uint32_t round,
                           uint32_t destination, size_t attachment_count) {
