@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/huge_pages.h"
 #include "base/proto.h"
 #include "model/comparison.h"
 #include "model/core/head_fitter.h"
@@ -81,6 +82,7 @@ class ScheduledPass final : public Pass {
   const ItemEpoch* GetItemEpoch() const override { return item_epoch_ ? &*item_epoch_ : nullptr; }
 
   void BeginStripe(const StripeData& stripe, StripeRows& rows) const override {
+    const bool has_zeroed_users = DiscardsUsers() && !rows.user_whitening.empty();
     if (!IsRanking()) JoinUserRows(layout_, rows, /*keeps_factors=*/!DiscardsUsers());
     CommitUserCopies(layout_, stripe, rows);
     if (schedule_.kind() == schema::PASS_KIND_RESTORE_BEST) return RestoreBestRows(rows);
@@ -96,15 +98,18 @@ class ScheduledPass final : public Pass {
     if (IsPreparingRefit()) {
       if (StartsFromTrainedRows(schedule_))
         return RestartTrainedRows(options_, stripe, summary_, rows);
-      return BlendWithRandomRows(options_, CreateRefitStripe(stripe), summary_,
-                                 /*retained_share=*/0, rows);
+      return RestartWithColdRows(CreateRefitStripe(stripe), rows);
     }
     if (schedule_.kind() == schema::PASS_KIND_TRAIN && schedule_.best_epoch() > 0 &&
         CountEpochsSinceBest(schedule_) == 0) {
       CopyToBestRows(rows);
     }
-    if (is_first_) rows = CreateInitialRows(options_, stripe, summary_);
-    if (schedule_.has_retained_share()) {
+    if (IsWarmFirstPass()) {
+      rows = CreateInitialRows(options_, stripe, summary_);
+    } else if (is_first_ || (schedule_.has_retained_share() && schedule_.retained_share() == 0)) {
+      RestartWithColdRows(stripe, rows);
+    }
+    if (schedule_.retained_share() > 0) {
       BlendWithRandomRows(options_, stripe, summary_,
                           static_cast<float>(schedule_.retained_share()), rows);
     } else if (head_fitter_) {
@@ -113,7 +118,7 @@ class ScheduledPass final : public Pass {
     } else if (item_epoch_) {
       return item_epoch_->BeginStripe(schedule_.user_transform(), rows);
     } else if (user_epoch_) {
-      PrepareSolverRows(*GetSolver(), schedule_.user_transform(), rows);
+      PrepareSolverRows(*GetSolver(), schedule_.user_transform(), rows, has_zeroed_users);
       if (SolvesUserCopies()) AppendUserCopies(layout_, stripe, rows);
       return;
     } else if (!schedule_.user_transform().empty() &&
@@ -195,7 +200,7 @@ class ScheduledPass final : public Pass {
     const bool starts_from_items = is_first_ && schedule_.warm_start().starts_from_items();
     if (starts_from_items || (GetSolver() && IsTraining() && MayEndTraining())) {
       SumItemAffinity(layout_, summary_.grid_size, stripe, rows.items, result);
-    } else if (is_first_ && schedule_.has_warm_start()) {
+    } else if (IsWarmFirstPass()) {
       MeasureInitialRows(options_, summary_, stripe, rows, result);
     }
     if (!IsRanked() && schedule_.kind() == schema::PASS_KIND_EVALUATE) {
@@ -271,6 +276,22 @@ class ScheduledPass final : public Pass {
   bool DiscardsUsers() const {
     return IsRestoringDirections() ||
            (user_epoch_ && GetSolver()->learning_rate == 1 && schedule_.best_epoch() == 0);
+  }
+
+  // Whether this pass reads the rows of the initial model.
+  bool IsWarmFirstPass() const { return is_first_ && schedule_.warm_start().share() > 0; }
+
+  void RestartWithColdRows(const StripeData& stripe, StripeRows& rows) const {
+    const bool solves_users_next = schedule_.kind() != schema::PASS_KIND_TRAIN_CORE &&
+                                   GetSolver() && GetSolver()->side == Side::kUsers &&
+                                   GetSolver()->learning_rate == 1;
+    // The new rows take the pages of the old ones.
+    const ReleaseHandle page_cache = EnableHugePageCache();
+    rows.users = rows.items = {};
+    StripeRows cold =
+        CreateColdRows(options_, stripe, summary_, /*draws_users=*/!solves_users_next);
+    rows.users = std::move(cold.users);
+    rows.items = std::move(cold.items);
   }
 
   // Returns for how many groups this pass sums errors. The users without a group count as one.

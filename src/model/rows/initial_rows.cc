@@ -39,6 +39,7 @@ class InitialTable {
     size_t matched_count = 0;
     for (size_t index = 0; index < ids_.size(); ++index) {
       const InitialValues values = GetValues(index);
+      std::byte* const row = rows.mutable_data() + index * layout_.row_bytes;
       RowState state = CreateState(index, values);
       if (matched_count < initial_ids.size() && initial_ids[matched_count] == ids_[index]) {
         // Only what an export contains is read, so a version and its export give the same rows.
@@ -53,9 +54,12 @@ class InitialTable {
         DrawFactors(ids_[index].ComputeHash(key_), layout_.rank, values.factor_norm,
                     factors.data());
       } else {
-        std::ranges::fill(factors, 0);
+        state.SetSquaredBound(ComputeSquaredBound(GetRangeSide(objective_, side_), 0));
+        std::memset(row, 0, layout_.row_bytes);
+        layout_.GetState(row) = state;
+        continue;
       }
-      WriteRow(state, factors, rows.mutable_data() + index * layout_.row_bytes);
+      WriteRow(state, factors, row);
     }
     if (matched_count != initial_ids.size()) {
       throw Error(ErrorCode::kCorruption, "the ids of the initial shard are not in stripe order");
@@ -65,7 +69,7 @@ class InitialTable {
 
   void BlendRows(float retained_share, Buffer& rows) const {
     const auto blend = [retained_share](float& random, float current) {
-      if (retained_share > 0) random += retained_share * (current - random);
+      random += retained_share * (current - random);
     };
     std::vector<float> factors(layout_.padded_rank);
     std::vector<float> current_factors(layout_.padded_rank);
@@ -161,6 +165,12 @@ StripeRows CreateInitialRows(const TrainingOptions& options, const StripeData& s
   const Shard initial = DecodeInitialShard(options, stripe.initial_shard);
   return {InitialTable(options, stripe, summary, Side::kUsers).CreateRows(initial),
           InitialTable(options, stripe, summary, Side::kItems).CreateRows(initial)};
+}
+
+StripeRows CreateColdRows(const TrainingOptions& options, const StripeData& stripe,
+                          const DatasetSummary& summary, bool draws_users) {
+  return {InitialTable(options, stripe, summary, Side::kUsers).CreateRows({}, draws_users),
+          InitialTable(options, stripe, summary, Side::kItems).CreateRows({})};
 }
 
 Buffer CreateAlignmentRows(const TrainingOptions& options, const StripeData& stripe,

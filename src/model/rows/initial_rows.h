@@ -16,6 +16,10 @@ void DrawFactors(uint64_t key, uint32_t rank, float norm, float* factors);
 StripeRows CreateInitialRows(const TrainingOptions& options, const StripeData& stripe,
                              const DatasetSummary& summary);
 
+// The same without stripe.initial_shard. Unless `draws_users`, the users are zeros.
+StripeRows CreateColdRows(const TrainingOptions& options, const StripeData& stripe,
+                          const DatasetSummary& summary, bool draws_users);
+
 // Returns the rows of `side` with the factors of the items in stripe.alignment_shard. All users,
 // and the items without a row there or without a training pair, get zeros.
 Buffer CreateAlignmentRows(const TrainingOptions& options, const StripeData& stripe,

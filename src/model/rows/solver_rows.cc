@@ -33,13 +33,14 @@ void RotateAndScaleRows(const RowLayout& layout, std::span<const float> rotation
 }  // namespace
 
 void PrepareSolverRows(const SolverParameters& parameters, std::span<const float> rotation,
-                       StripeRows& rows) {
+                       StripeRows& rows, bool has_zeroed_users) {
   const RowLayout layout(parameters.rank);
   if (HasSketchedItems(parameters)) {
     ReplaceItemsBySketches(parameters, rows.items.AsMutableSpan<std::byte>());
   } else {
     RotateAndScaleRows(layout, rotation, parameters.fixed_scale, rows.items);
   }
+  if (has_zeroed_users) return;
   RotateAndScaleRows(layout, rotation, 1 - parameters.learning_rate, rows.users);
   // Rows of zeros are the same in both forms.
   if (parameters.learning_rate < 1) {

@@ -127,10 +127,9 @@ schema::PassKind StartSchedule(const TrainingOptions& options, const DatasetSumm
   if (summary.refit)
     schedule.set_refit_epoch_count(PlanRefit(options, summary, schedule).epochs_planned());
   if (schedule.has_core_start()) return schema::PASS_KIND_TRAIN_CORE;
-  const bool has_discarded_rows = schedule.has_retained_share() && schedule.retained_share() == 0;
   const bool needs_basis =
       GetDefinition(options.objective).GetBasisRule(summary).precedes_first_epoch ||
-      (schedule.has_warm_start() && !has_discarded_rows);
+      schedule.warm_start().share() > 0;
   return needs_basis ? schema::PASS_KIND_INITIALIZE : schema::PASS_KIND_TRAIN;
 }
 
