@@ -33,15 +33,18 @@ WaveLimits GetWaveLimits(const DatasetSummary& summary, uint64_t epoch_bytes,
                          uint64_t memory_bytes) {
   // Each wave reads and writes the user rows. But the transfer of the first wave and the solution
   // of the last one overlap with nothing.
-  constexpr uint64_t kPlaysPerUserAndWave = 16;
+  constexpr uint64_t kPlaysPerUserAndWave = 20;
   constexpr uint64_t kMaxPreferredWaveCount = 8;
   constexpr uint64_t kMaxConcurrentWaveCount = 3;
   const uint64_t preferred_count =
       std::clamp<uint64_t>(summary.training_count / (summary.user_count * kPlaysPerUserAndWave + 1),
                            1, kMaxPreferredWaveCount);
-  const uint64_t wave_bytes =
-      1 + std::clamp(memory_bytes / kMinConcurrentWaveCount, epoch_bytes / kMaxWavesPerEpoch,
-                     epoch_bytes / preferred_count);
+  // Stripes start at different columns, so some columns are passed twice. A further wave for only
+  // those would cost nearly as much as the others.
+  const uint64_t preferred_bytes =
+      std::min(epoch_bytes, (epoch_bytes + epoch_bytes / 8) / preferred_count);
+  const uint64_t wave_bytes = 1 + std::clamp(memory_bytes / kMinConcurrentWaveCount,
+                                             epoch_bytes / kMaxWavesPerEpoch, preferred_bytes);
   return {wave_bytes,
           static_cast<uint32_t>(std::clamp<uint64_t>(
               memory_bytes / wave_bytes, kMinConcurrentWaveCount, kMaxConcurrentWaveCount))};

@@ -185,8 +185,7 @@ class RefreshSolver {
     StartUserRows(user_parameters_, bytes);
     PlayQueue queue(user_parameters_, table_->GetBytes(), bytes, max_pair_count, executor_);
     add_blocks(queue);
-    queue.Flush();
-    FinishUserRows(user_parameters_, bytes);
+    queue.FinishUsers();
   }
 
   // The new items are still zeros, so their pairs take no step.

@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -73,12 +74,12 @@ class UserSolver {
   double FinishUsers(Buffer& users) const {
     Vector prior = parameters_.prior;
     prior.resize(layout_.padded_rank);
-    double squared_error = 0;
+    std::vector<double> bucket_errors(users.size() / layout_.row_bytes / kBucketUserCount + 1);
     for (uint32_t index = 0; index < users.size() / layout_.row_bytes; ++index) {
       const Row user = GetRow(layout_, users.mutable_data(), index);
       const auto state = std::bit_cast<SolvedUserState>(user.state);
       const float weight_sum = state.value_sum * parameters_.value_multiplier;
-      squared_error += std::max(weight_sum + state.excess_error, 0.0F);
+      bucket_errors[index / kBucketUserCount] += std::max(weight_sum + state.excess_error, 0.0F);
       Vector factors = ReadFactors(user);
       MixFactors(factors, /*is_inverse=*/true);
       const float root = user.state.GetInverseSqrtCount();
@@ -88,7 +89,7 @@ class UserSolver {
       }
       StoreUser(factors, user);
     }
-    return squared_error;
+    return std::accumulate(bucket_errors.begin(), bucket_errors.end(), 0.0);
   }
 
  private:

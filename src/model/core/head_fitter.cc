@@ -100,8 +100,7 @@ void HeadFitter::FitUsers(const StripeData& stripe, StripeRows& rows) const {
   VisitHeadBlocks(stripe, grid_size_, [&](std::span<const BlockEntry> block) {
     queue.AddBlock(block, item_references_);
   });
-  queue.Flush();
-  FinishUserRows(*plan_.solver, users);
+  queue.FinishUsers();
 }
 
 }  // namespace dsgd

@@ -5,7 +5,6 @@
 
 #include "model/epochs/users/item_sketch.h"
 #include "model/epochs/users/play_queue.h"
-#include "model/epochs/users/user_rows.h"
 #include "model/refit.h"
 #include "model/stripe_errors.h"
 
@@ -62,16 +61,13 @@ uint64_t UserEpoch::RunWave(const StripeData& stripe, std::span<const WaveColumn
       queue.AddBlock(block, column.item_references);
     });
   }
-  queue.Flush();
-  StripeErrors errors = StripeErrors::Read(statistics, 0);
-  const bool is_last = columns.back().column == (stripe.index + 1) % grid_size_;
-  if (HasSketchedItems(parameters_)) {
-    // These sums are exact, so their order does not matter.
-    errors.sums.training += static_cast<double>(queue.GetSketchError()) / kSketchWeightScale;
-    if (is_last) FinishSketchedUsers(parameters_, users);
-  } else if (is_last) {
-    errors.sums.training += FinishUserRows(parameters_, users);
+  if (columns.back().column == (stripe.index + 1) % grid_size_) {
+    queue.FinishUsers();
+  } else {
+    queue.Flush();
   }
+  StripeErrors errors = StripeErrors::Read(statistics, 0);
+  errors.sums.training += queue.GetSquaredError();
   errors.Write(statistics);
   return queue.GetSolvedCount();
 }

@@ -288,8 +288,8 @@ TEST_F(UserEpochTest, FullQueueFlushesItselfWithinABlock) {
                    table.AddItems(epoch.parameters, epoch.columns[column]));
     EXPECT_GT(queue.GetSolvedCount(), 0);
   }
-  queue.Flush();
-  const double squared_error = FinishUserRows(epoch.parameters, rows);
+  queue.FinishUsers();
+  const double squared_error = queue.GetSquaredError();
   EXPECT_TRUE((EpochResult{std::string(users.AsText()), squared_error}) == epoch.RunOracle());
 }
 

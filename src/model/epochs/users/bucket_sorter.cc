@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <cstring>
 #include <functional>
 #include <numeric>
+#include <utility>
 
 #include "model/epochs/users/user_rows.h"
 
@@ -28,27 +30,27 @@ void SortUsersByCount(std::span<const uint32_t> counts, std::vector<uint32_t>& u
                     [&](uint32_t user) { return counts[user]; });
 }
 
-// Sets first_steps and first_plays, and replaces each user's count by its first step times
-// kUserBatchSize, plus its index in the batch.
-void PlanSteps(std::span<uint32_t> counts, UserBatches& batches) {
-  batches.first_steps.clear();
-  batches.first_plays.clear();
-  uint32_t play_count = 0;
-  for (size_t first = 0; first < batches.users.size(); first += kUserBatchSize) {
-    const auto first_step = static_cast<uint32_t>(batches.first_plays.size());
-    batches.first_steps.push_back(first_step);
-    auto size =
-        static_cast<uint32_t>(std::min<size_t>(kUserBatchSize, batches.users.size() - first));
-    for (uint32_t step_count = 0; size > 0; --size) {
-      uint32_t& count = counts[batches.users[first + size - 1]];
-      for (; step_count < count; ++step_count, play_count += size) {
-        batches.first_plays.push_back(play_count);
-      }
-      count = first_step * kUserBatchSize + size - 1;
+// Sets free_slots and first_plays, and replaces each user's count by its first step times
+// kUserBatchSize, plus its slot.
+void PlanSteps(std::span<uint32_t> counts, size_t play_count, UserBatches& batches) {
+  const std::span<const uint32_t> users = batches.users;
+  std::vector<uint32_t>& free_slots = batches.free_slots;
+  free_slots.assign(play_count / kUserBatchSize + counts[users.front()] + 1, 0);
+  free_slots[0] = UINT32_MAX;
+  batches.first_plays.assign(1, 0);
+  uint32_t occupied_slots = 0;
+  auto user = users.begin();
+  for (uint32_t step = 0;; ++step) {
+    occupied_slots &= ~free_slots[step];
+    for (uint32_t slots = free_slots[step]; slots != 0 && user != users.end(); slots &= slots - 1) {
+      const uint32_t slot = std::countr_zero(slots);
+      occupied_slots |= 1U << slot;
+      free_slots[step + std::exchange(counts[*user++], step * kUserBatchSize + slot)] |= 1U << slot;
     }
+    if (occupied_slots == 0) break;
+    batches.first_plays.push_back(batches.first_plays.back() + std::bit_width(occupied_slots));
   }
-  batches.first_steps.push_back(static_cast<uint32_t>(batches.first_plays.size()));
-  batches.first_plays.push_back(play_count);
+  free_slots.resize(batches.first_plays.size());
 }
 
 }  // namespace
@@ -81,7 +83,8 @@ void SortBucket(const SolverParameters& parameters, PlayPages plays, std::span<s
   }
 
   SortUsersByCount(counts, batches.users);
-  PlanSteps(counts, batches);
+  if (batches.users.empty()) return;
+  PlanSteps(counts, end - unsorted.data(), batches);
   batches.plays.resize(
       std::max(batches.first_plays.back() + kPlayPaddingCount, batches.plays.size()));
   const uint32_t* const first_plays = batches.first_plays.data();

@@ -1,4 +1,4 @@
-// Sorts the plays of a bucket stably by user, and interleaves those of each batch.
+// Sorts the plays of a bucket stably by user, and interleaves those of the batch.
 #pragma once
 
 #include <cstddef>

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstring>
 #include <numeric>
+#include <utility>
 
 #include "base/hash.h"
 #include "base/simd_targets.h"
@@ -32,19 +33,18 @@ constexpr auto kSketchSigns = [] {
 
 // Returns the sum of the scaled weights.
 uint64_t AddSketchesOnTarget(const SolverParameters& parameters, PlayPages plays,
-                             std::span<std::byte> rows) {
+                             std::span<std::byte> rows, std::span<const std::byte> next_rows) {
   const size_t row_bytes = RowLayout(parameters.rank).row_bytes;
-  // The rows arrive faster in their order than in that of the plays.
-  if (plays.size() * plays.front().size() > rows.size() / row_bytes) {
-    for (size_t offset = 0; offset < rows.size(); offset += kCacheLineBytes) {
-      __builtin_prefetch(&rows[offset], /*rw=*/1, /*locality=*/2);
-    }
-  }
+  const size_t prefetch_stride =
+      std::min(next_rows.size() / (plays.size() * plays.front().size()), kCacheLineBytes);
+  const std::byte* next_row = next_rows.data();
   const hn::FixedTag<int16_t, kSketchSize> tag;
   const float offset = parameters.value_offset;
   const float multiplier = parameters.value_multiplier * kSketchWeightScale;
   uint64_t weight_sum = 0;
   VisitPlays(plays, [&, first_row = rows.data()](QueuedPlay play) HWY_ATTR {
+    __builtin_prefetch(std::exchange(next_row, next_row + prefetch_stride), /*rw=*/0,
+                       /*locality=*/2);
     if (play.GetValue() < 0) return;
     const auto weight = static_cast<int16_t>(
         std::min<float>(INT16_MAX, (play.GetValue() - offset) * multiplier + 0.5F));
@@ -145,9 +145,11 @@ std::vector<uint32_t> UnpackSketches(const SolverParameters& parameters, const B
   return codes;
 }
 
-uint64_t AddSketches(const SolverParameters& parameters, PlayPages plays,
-                     std::span<std::byte> user_rows) {
-  return HWY_DYNAMIC_DISPATCH(AddSketchesOnTarget)(parameters, plays, user_rows);
+double AddSketches(const SolverParameters& parameters, PlayPages plays,
+                   std::span<std::byte> user_rows, std::span<const std::byte> next_rows) {
+  const uint64_t weight_sum =
+      HWY_DYNAMIC_DISPATCH(AddSketchesOnTarget)(parameters, plays, user_rows, next_rows);
+  return static_cast<double>(weight_sum) / kSketchWeightScale;
 }
 
 void FinishSketchedUsers(const SolverParameters& parameters, std::span<std::byte> user_rows) {

@@ -35,10 +35,10 @@ Buffer SelectPackedSketches(const Buffer& packed, std::span<const uint32_t> indi
 std::vector<uint32_t> UnpackSketches(const SolverParameters& parameters, const Buffer& packed,
                                      size_t row_count);
 
-// Adds the plays of a bucket to its `user_rows`, which start the epoch as zeros. Returns their
-// squared error times kSketchWeightScale.
-uint64_t AddSketches(const SolverParameters& parameters, PlayPages plays,
-                     std::span<std::byte> user_rows);
+// Adds the plays of a bucket to its `user_rows`, which start the epoch as zeros, and meanwhile
+// fetches `next_rows` into the cache. Returns the plays' error. Sums of such errors are exact.
+double AddSketches(const SolverParameters& parameters, PlayPages plays,
+                   std::span<std::byte> user_rows, std::span<const std::byte> next_rows);
 
 // Turns the sums into ordinary rows.
 void FinishSketchedUsers(const SolverParameters& parameters, std::span<std::byte> user_rows);

@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <numeric>
 #include <utility>
 
 #include "base/huge_pages.h"
 #include "model/epochs/users/bucket_sorter.h"
 #include "model/epochs/users/item_sketch.h"
+#include "model/epochs/users/user_rows.h"
 
 namespace dsgd {
 namespace {
@@ -33,7 +35,8 @@ PlayQueue::PlayQueue(const SolverParameters& parameters, const std::byte* table,
       user_rows_(user_rows),
       executor_(executor),
       cursors_((user_rows.size() / layout_.row_bytes + kBucketUserCount - 1) / kBucketUserCount),
-      pages_(cursors_.size()) {
+      pages_(cursors_.size()),
+      squared_errors_(cursors_.size()) {
   // Plays that exceed the limit are divided equally, as a small last part would be slow.
   const size_t part_count = max_play_count / kMaxQueuedPlayCount + 1;
   const size_t page_count = max_play_count / part_count / kPlaysPerPage + cursors_.size() + 1;
@@ -69,32 +72,50 @@ QueuedPlay* PlayQueue::AddPage(size_t bucket) {
       .data();
 }
 
-void PlayQueue::Flush() {
+double PlayQueue::GetSquaredError() const {
+  return std::accumulate(squared_errors_.begin(), squared_errors_.end(), 0.0);
+}
+
+// It is empty after the last bucket.
+std::span<std::byte> PlayQueue::GetBucketRows(size_t bucket) const {
+  const size_t bucket_bytes = kBucketUserCount * layout_.row_bytes;
+  const auto rest = user_rows_.subspan(std::min(bucket * bucket_bytes, user_rows_.size()));
+  return rest.first(std::min(bucket_bytes, rest.size()));
+}
+
+void PlayQueue::VisitBuckets(bool finishes_users) {
   // Waking a thread costs as much as many steps.
   constexpr size_t kMinTaskPageCount = 256;
   const size_t task_count =
       std::min({executor_.GetThreadCount(), pages_.size(), page_count_ / kMinTaskPageCount + 1});
-  const size_t bucket_bytes = kBucketUserCount * layout_.row_bytes;
   std::atomic<size_t> next_bucket = 0;
   RunParallelFor(executor_, task_count, [&](size_t /*task*/) {
     UserBatches batches;
     for (size_t bucket = next_bucket++; bucket < pages_.size(); bucket = next_bucket++) {
-      std::vector<std::span<QueuedPlay>>& pages = pages_[bucket];
-      if (pages.empty()) continue;
-      pages.back() = {pages.back().data(), std::exchange(cursors_[bucket], nullptr)};
-      const auto rows = user_rows_.subspan(
-          bucket * bucket_bytes, std::min(bucket_bytes, user_rows_.size() - bucket * bucket_bytes));
-      if (HasSketchedItems(parameters_)) {
-        sketch_error_ += AddSketches(parameters_, pages, rows);
-      } else {
-        SortBucket(parameters_, pages, rows, batches);
-        SolveUserBatches(parameters_, batches, table_, rows.data());
-      }
-      solved_count_ += (pages.size() - 1) * kPlaysPerPage + pages.back().size();
-      pages.clear();
+      if (!pages_[bucket].empty()) SolveBucket(bucket, batches);
+      if (finishes_users) FinishBucket(bucket);
     }
   });
   page_count_ = 0;
+}
+
+void PlayQueue::SolveBucket(size_t bucket, UserBatches& batches) {
+  std::vector<std::span<QueuedPlay>>& pages = pages_[bucket];
+  pages.back() = {pages.back().data(), std::exchange(cursors_[bucket], nullptr)};
+  const std::span<std::byte> rows = GetBucketRows(bucket);
+  if (HasSketchedItems(parameters_)) {
+    squared_errors_[bucket] += AddSketches(parameters_, pages, rows, GetBucketRows(bucket + 1));
+  } else {
+    SortBucket(parameters_, pages, rows, batches);
+    SolveUserBatches(parameters_, batches, table_, rows.data());
+  }
+  solved_count_ += (pages.size() - 1) * kPlaysPerPage + pages.back().size();
+  pages.clear();
+}
+
+void PlayQueue::FinishBucket(size_t bucket) {
+  if (HasSketchedItems(parameters_)) return FinishSketchedUsers(parameters_, GetBucketRows(bucket));
+  squared_errors_[bucket] = FinishUserRows(parameters_, GetBucketRows(bucket));
 }
 
 }  // namespace dsgd

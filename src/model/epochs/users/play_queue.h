@@ -12,6 +12,7 @@
 #include "base/executor.h"
 #include "model/blocks/block_entry.h"
 #include "model/epochs/users/queued_play.h"
+#include "model/epochs/users/user_batches.h"
 #include "model/kernel/solver.h"
 
 namespace dsgd {
@@ -34,15 +35,22 @@ class PlayQueue {
   void AddBlock(std::span<const BlockEntry> block, std::span<const uint32_t> item_references);
 
   // Steps the users with all queued plays.
-  void Flush();
+  void Flush() { VisitBuckets(/*finishes_users=*/false); }
+  // Also turns the users into ordinary rows, while they are in the cache. It ends their epoch.
+  void FinishUsers() { VisitBuckets(/*finishes_users=*/true); }
 
   // Returns the number of plays that have been flushed.
   uint64_t GetSolvedCount() const { return solved_count_; }
-  // Returns the sum of the results of AddSketches.
-  uint64_t GetSketchError() const { return sketch_error_; }
+  // Returns the weighted squared error of the plays that it is known for: of sketches after Flush,
+  // and otherwise of the whole epoch after FinishUsers.
+  double GetSquaredError() const;
 
  private:
   QueuedPlay* AddPage(size_t bucket);
+  std::span<std::byte> GetBucketRows(size_t bucket) const;
+  void VisitBuckets(bool finishes_users);
+  void SolveBucket(size_t bucket, UserBatches& batches);
+  void FinishBucket(size_t bucket);
 
   const SolverParameters& parameters_;
   const RowLayout layout_;
@@ -52,11 +60,11 @@ class PlayQueue {
   // By bucket: where its next play goes. It is aligned to a page if the bucket needs a new one.
   std::vector<QueuedPlay*> cursors_;
   std::vector<std::vector<std::span<QueuedPlay>>> pages_;  // By bucket.
+  std::vector<double> squared_errors_;                     // By bucket.
   Buffer storage_;
   std::span<QueuedPlay> plays_;  // The whole pages in `storage_`.
   size_t page_count_ = 0;
   std::atomic<uint64_t> solved_count_ = 0;
-  std::atomic<uint64_t> sketch_error_ = 0;
 };
 
 }  // namespace dsgd

@@ -32,20 +32,22 @@ class BatchSolver {
 
   HWY_NOINLINE void SolveBatches() {
     const std::span<const uint32_t> users = batches_.users;
+    if (users.empty()) return;
     const uint32_t* const first_plays = batches_.first_plays.data();
-    for (size_t first = 0; first < users.size(); first += kUserBatchSize) {
-      const auto batch =
-          users.subspan(first, std::min<size_t>(kUserBatchSize, users.size() - first));
-      LoadUsers(batch);
-      const uint32_t* const steps = &batches_.first_steps[first / kUserBatchSize];
-      const size_t users_per_step = kUserBatchSize / (steps[1] - steps[0]) + 1;
-      const size_t prefetch_end = std::min(users.size(), first + size_t{3} * kUserBatchSize);
-      for (uint32_t step = steps[0]; step < steps[1]; ++step) {
-        PrefetchUsers(std::min(prefetched_user_count_ + users_per_step, prefetch_end));
-        PrefetchItems(first_plays[step]);
-        StepUsers(first_plays[step], first_plays[step + 1] - first_plays[step]);
+    const size_t step_count = batches_.first_plays.size() - 1;
+    // The last users have the fewest plays, so their rows are requested long before their turn.
+    const size_t users_per_step = users.size() * kUserBatchSize / first_plays[step_count] + 2;
+    size_t loaded_count = 0;
+    for (size_t step = 0; step <= step_count; ++step) {
+      for (uint32_t slots = batches_.free_slots[step]; slots != 0; slots &= slots - 1) {
+        const size_t slot = std::countr_zero(slots);
+        if (step > 0) StoreUser(slot);
+        if (loaded_count < users.size()) LoadUser(slot, users[loaded_count++]);
       }
-      StoreUsers(batch);
+      if (step == step_count) break;
+      PrefetchUsers(std::min(kUserBatchSize + (step + 1) * users_per_step, users.size()));
+      PrefetchItems(first_plays[step]);
+      StepUsers(first_plays[step], first_plays[step + 1] - first_plays[step]);
     }
   }
 
@@ -71,31 +73,27 @@ class BatchSolver {
     return factors_ + slot * GetPaddedRank() * sizeof(int16_t);
   }
 
-  HWY_INLINE void LoadUsers(std::span<const uint32_t> users) {
-    for (size_t slot = 0; slot < users.size(); ++slot) {
-      const std::byte* const row = GetUserRow(users[slot]);
-      DSGD_FOR_EACH_GROUP StoreGroup(LoadGroup(row, index), GetFactors(slot), index);
-      const auto state = std::bit_cast<SolvedUserState>(shape_.GetLayout().GetState(row));
-      excess_errors_[slot] = state.excess_error;
-      packed_scalars_[slot] = state.packed_scalars;
-      squared_norms_[slot] = state.squared_norm;
-    }
+  HWY_INLINE void LoadUser(size_t slot, uint32_t user) {
+    const std::byte* const row = rows_[slot] = GetUserRow(user);
+    DSGD_FOR_EACH_GROUP StoreGroup(LoadGroup(row, index), GetFactors(slot), index);
+    const auto state = std::bit_cast<SolvedUserState>(shape_.GetLayout().GetState(row));
+    excess_errors_[slot] = state.excess_error;
+    packed_scalars_[slot] = state.packed_scalars;
+    squared_norms_[slot] = state.squared_norm;
   }
 
-  HWY_INLINE void StoreUsers(std::span<const uint32_t> users) {
-    for (size_t slot = 0; slot < users.size(); ++slot) {
-      std::byte* const row = GetUserRow(users[slot]);
-      DSGD_FOR_EACH_GROUP StoreGroup(LoadGroup(GetFactors(slot), index), row, index);
-      auto state = std::bit_cast<SolvedUserState>(shape_.GetLayout().GetState(row));
-      state = {excess_errors_[slot], packed_scalars_[slot], state.value_sum, squared_norms_[slot]};
-      shape_.GetLayout().GetState(row) = std::bit_cast<RowState>(state);
-    }
+  HWY_INLINE void StoreUser(size_t slot) {
+    std::byte* const row = rows_[slot];
+    DSGD_FOR_EACH_GROUP StoreGroup(LoadGroup(GetFactors(slot), index), row, index);
+    auto state = std::bit_cast<SolvedUserState>(shape_.GetLayout().GetState(row));
+    state = {excess_errors_[slot], packed_scalars_[slot], state.value_sum, squared_norms_[slot]};
+    shape_.GetLayout().GetState(row) = std::bit_cast<RowState>(state);
   }
 
-  // The CPU would drop most prefetches of a whole batch at once.
+  // The CPU would drop most prefetches of many rows at once.
   HWY_INLINE void PrefetchUsers(size_t end) {
     for (; prefetched_user_count_ < end; ++prefetched_user_count_) {
-      shape_.PrefetchRow(GetUserRow(batches_.users[prefetched_user_count_]));
+      shape_.PrefetchRowToL2(GetUserRow(batches_.users[prefetched_user_count_]));
     }
   }
 
@@ -154,7 +152,7 @@ class BatchSolver {
     return static_cast<uint32_t>(header);
   }
 
-  // Takes the next step of the first `user_count` users.
+  // Takes the next step of the first `user_count` slots.
   HWY_INLINE void StepUsers(size_t first_play, size_t user_count) {
     const QueuedPlay* const plays = plays_ + first_play;
     for (size_t slot = 0; slot < user_count; ++slot) {
@@ -262,7 +260,7 @@ class BatchSolver {
     DSGD_FOR_EACH_GROUP StoreGroup(MultiplyGroups(LoadGroup(user, index), multiplier), user, index);
   }
 
-  // By slot, the index of a user in its batch.
+  // By slot.
   HWY_ALIGN std::byte factors_[kUserBatchSize * sizeof(typename RowShape<kPaddedRank>::Groups)];
   ProductSums product_sums_[kUserBatchSize]{};
   HWY_ALIGN float excess_errors_[kUserBatchSize]{};
@@ -272,6 +270,8 @@ class BatchSolver {
   HWY_ALIGN uint32_t shifts_[kUserBatchSize]{};
   HWY_ALIGN Coefficient coefficients_[kUserBatchSize]{};
 
+  std::byte* rows_[kUserBatchSize]{};
+
   const RowShape<kPaddedRank> shape_;
   const SolverParameters& parameters_;
   const UserBatches& batches_;
@@ -279,7 +279,7 @@ class BatchSolver {
   const std::byte* const table_;
   std::byte* const user_rows_;
   size_t prefetched_play_count_ = 0;
-  size_t prefetched_user_count_ = 0;
+  size_t prefetched_user_count_ = kUserBatchSize;
 };
 
 void SolveUserBatchesOnTarget(const SolverParameters& parameters, const UserBatches& batches,

@@ -1,5 +1,5 @@
-// Steps batches of users, whose plays are interleaved. One user's steps depend on each other, but
-// those of a batch fill the vector lanes and hide each other's latencies.
+// Steps a batch of users at a time, whose plays are interleaved. One user's steps depend on each
+// other, but those of a batch fill the vector lanes and hide each other's latencies.
 #pragma once
 
 #include <cstddef>
@@ -16,12 +16,14 @@ inline constexpr uint32_t kUserBatchSize = 32;
 // The kernel reads this many elements past the last play.
 inline constexpr size_t kPlayPaddingCount = 256;
 
-// A batch is kUserBatchSize consecutive `users`; the last one may be smaller. Step t of a batch has
-// play t of each of its users that has one. Those are its first users.
+// A batch has kUserBatchSize slots. A slot whose user has no play left takes the next of `users`.
+// A step has one play for each slot up to the last occupied one; that of an empty slot is
+// arbitrary.
 struct UserBatches {
-  std::vector<uint32_t> users;        // In descending order of their number of plays.
-  std::vector<uint32_t> first_steps;  // By batch, and then the number of steps.
-  std::vector<uint32_t> first_plays;  // By step, and then the number of plays.
+  std::vector<uint32_t> users;  // In descending order of their number of plays.
+  // Both are by step, and have one more entry.
+  std::vector<uint32_t> free_slots;  // Bit i is set if slot i has just become free.
+  std::vector<uint32_t> first_plays;
   std::vector<QueuedPlay> plays;
   std::vector<QueuedPlay> unsorted_plays;  // Only storage for SortBucket.
 };
