@@ -2,6 +2,10 @@
 // users and 60M items at grid size 2,048 (journal/design/plays-kernel.md). It needs 5 GB of memory.
 #include <benchmark/benchmark.h>
 
+#include "base/simd_targets.h"
+// Highway must see the target selection first.
+#include <hwy/targets.h>
+
 #include <algorithm>
 #include <cmath>
 #include <cstring>
@@ -134,6 +138,7 @@ void MeasureUserWaves(benchmark::State& state) {
     for (uint32_t seed = 0; seed < kStripeCount; ++seed) result.push_back(CreateStripe(seed));
     return result;
   }();
+  hwy::DisableTargets(state.range(2) != 0 ? 0 : HWY_AVX2 - 1);
   const SolverParameters parameters = CreateParameters(static_cast<ItemForm>(state.range(1)));
   const UserEpoch epoch(parameters, kGridSize, /*is_refit=*/false);
   const auto wave_size = static_cast<uint32_t>(kGridSize / state.range(0));
@@ -172,8 +177,8 @@ void MeasureUserWaves(benchmark::State& state) {
   state.counters["row_bytes"] = static_cast<double>(packed.size()) / kColumnItemCount;
 }
 BENCHMARK(MeasureUserWaves)
-    ->ArgNames({"waves", "item_form"})
-    ->ArgsProduct({{1, 4, 8, 16}, {0, 1, 2}})
+    ->ArgNames({"waves", "item_form", "avx512"})
+    ->ArgsProduct({{1, 4, 8, 16}, {0, 1, 2}, {0, 1}})
     ->Iterations(3)
     ->Unit(benchmark::kMillisecond);
 

@@ -45,9 +45,10 @@ WaveLimits GetWaveLimits(const DatasetSummary& summary, uint64_t epoch_bytes,
       std::min(epoch_bytes, (epoch_bytes + epoch_bytes / 8) / preferred_count);
   const uint64_t wave_bytes = 1 + std::clamp(memory_bytes / kMinConcurrentWaveCount,
                                              epoch_bytes / kMaxWavesPerEpoch, preferred_bytes);
-  return {wave_bytes,
-          static_cast<uint32_t>(std::clamp<uint64_t>(
-              memory_bytes / wave_bytes, kMinConcurrentWaveCount, kMaxConcurrentWaveCount))};
+  const uint64_t max_count =
+      std::clamp<uint64_t>(preferred_count / 2, kMinConcurrentWaveCount, kMaxConcurrentWaveCount);
+  return {wave_bytes, static_cast<uint32_t>(std::clamp<uint64_t>(
+                          memory_bytes / wave_bytes, kMinConcurrentWaveCount, max_count))};
 }
 
 // It takes the memory of one batch of shards. All threads wait at the end of a wave, so there are

@@ -13,7 +13,7 @@ constexpr Duration kLinkDelay = 150ms;
 
 // Its users have enough plays for eight waves.
 void TrainOneUserEpoch(Scenario& scenario) {
-  std::vector<TestRating> plays(4000);
+  std::vector<TestRating> plays(7000);
   for (uint64_t index = 0; index < plays.size(); ++index) {
     plays[index] = {std::to_string(index % 40), std::to_string(MixBits(index) % 2000), 1};
   }

@@ -19,7 +19,7 @@ struct ColumnFetch {
   static constexpr uint64_t kMaxTableBytes = 2 << 20;  // Unless it has only one column.
 
   uint32_t segment = 0;
-  uint64_t table_bytes = 0;  // Packed rows take about a third of that.
+  uint64_t table_bytes = 0;  // Packed rows take about half of that.
   proto::job::ColumnRequest request;
   std::function<void(std::vector<Buffer>)> on_received;  // With one buffer per column.
 };

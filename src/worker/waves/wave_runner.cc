@@ -10,10 +10,14 @@
 namespace dsgd {
 namespace {
 
-// Returns what a column counts towards the limits of ColumnFetcher.
-uint64_t CountTableBytes(const WavePlan& plan, size_t index) {
-  const UserEpoch& epoch = *plan.participants.front().lent->pass->GetUserEpoch();
-  return plan.columns[index].row_count * std::max(epoch.GetTableRowBytes(), sizeof(uint32_t));
+// Returns what a column counts towards the limits of ColumnFetcher. Most rows may be omitted or be
+// sketches, so it is estimated from the worker's own packed columns.
+uint64_t EstimateTableBytes(const WavePlan& plan, size_t index) {
+  constexpr uint64_t kTableBytesPerPackedByte = 2;
+  const LentSegment& lent = *plan.participants.front().lent;
+  return plan.columns[index].row_count * kTableBytesPerPackedByte *
+         lent.stripes.front().packed_column.size() /
+         (lent.data->stripes.front().GetItemCount() + 1);
 }
 
 // Divides the columns that have rows, so that several servers and threads share them.
@@ -26,11 +30,11 @@ std::vector<std::vector<size_t>> DivideWave(const WavePlan& plan) {
   uint64_t part_bytes = 0;
   for (size_t index = 0; index < plan.columns.size(); ++index) {
     if (plan.columns[index].row_count == 0) continue;
-    part_bytes += CountTableBytes(plan, index);
+    part_bytes += EstimateTableBytes(plan, index);
     if (parts.empty() || get_home(parts.back().front()) != get_home(index) ||
         part_bytes > ColumnFetch::kMaxTableBytes) {
       parts.emplace_back();
-      part_bytes = CountTableBytes(plan, index);
+      part_bytes = EstimateTableBytes(plan, index);
     }
     parts.back().push_back(index);
   }
@@ -140,7 +144,7 @@ void WaveRunner::FetchPart(OpenWave& wave, Part part, const LentSegments& segmen
   fetch.request.set_pass(lent.pass_index);
   for (const size_t index : part) {
     const WavePlan::Column& column = plan.columns[index];
-    fetch.table_bytes += CountTableBytes(plan, index);
+    fetch.table_bytes += EstimateTableBytes(plan, index);
     fetch.request.add_columns(column.column);
     fetch.request.add_bitmaps()->assign(reinterpret_cast<const char*>(column.bitmap.data()),
                                         column.bitmap.size() * sizeof(uint64_t));
