@@ -87,11 +87,11 @@ Measurement RunIngest(const BenchmarkOptions& options, Snapshots snapshots = {})
     if (!snapshots.empty()) {
       spec.cache = {UINT64_MAX, TimeWindow::FromOptions(options.input),
                     ParseHalfLife(options.input)};
-      callbacks.load_snapshots = [&, index](const auto& on_loaded) {
-        Snapshots loaded = {
-            std::exchange(snapshots[(index + options.rotation) % snapshots.size()], {})};
-        if (loaded[0].empty()) loaded.clear();
-        on_loaded(std::move(loaded));
+      callbacks.list_snapshots = [&, index](const auto& on_listed) {
+        std::vector<Buffer>& buffers = snapshots[(index + options.rotation) % snapshots.size()];
+        if (buffers.empty()) return on_listed({});
+        on_listed({{buffers[0], shuffle::CountBytes(buffers), /*is_copy=*/false,
+                    [&buffers](const auto& on_loaded) { on_loaded(std::exchange(buffers, {})); }}});
       };
     }
     workers.push_back(std::make_unique<Ingest>(std::move(spec), loop, pool, std::move(callbacks)));

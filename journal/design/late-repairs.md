@@ -61,7 +61,6 @@ is 4% of its night. **The target was not measured with faults.** Calculated, two
 
 | Option | Why not |
 |---|---|
-| A second copy of each worker's cached partitions | It would let a crash in ingest meet the aim, for 4 GB more on each link every night, and on disks that are already full |
 | Joiners that no barrier waits for, and that replay earlier passes | At the target they would still be in sync only after the night |
 | Third copies of the final shards during the comparison, when they are written | 3 to 5 s earlier. Their digests are reported only with the last pass |
 | A longer timeout of the session instead of the job's wait | It would also delay the repair of versions, the detection of broken links and the resignation of a leader |

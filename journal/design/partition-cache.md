@@ -20,22 +20,24 @@ weighs the rows, and encodes the next snapshot, in one pass over each user.
   totals follow from the facts, whether they were read or cached. A partition serves another job if that window selects the same rows, and
   no count straddles its validation time or a bin of its half-life. Otherwise it is read.
 - **Verification.** Each job compares the rows that it merges with [a checksum from when they were read](../bugs/storage/wrong-snapshot-changes-every-night.md).
-- **The plan.** Workers load and verify their snapshots while worker 0 lists the input, and offer hash ranges and keys. Worker 0 gives each
+- **The plan.** Workers read the headers of all their snapshots while worker 0 lists the input, and offer hash ranges and keys. `CachePlanner` gives each
   hash to the offer with the most rows. A partition that the **sources** cover is not read. One that they cover in part is read for the other users.
+  Only the chosen snapshots are loaded, while the new day is read. A slot whose load fails ends, and starts again as its own replacement.
 - **Moved ranges.** A source sends the blocks that another worker needs, with only their items. They are bundles of round 0, so the
-  recovery of that round applies. A replacement that has the source's snapshot on its disk serves it again. Otherwise the partitions are read again for its users.
-- **Lost workers.** Those rows are 17 GB on one link, so a lost slot waits 10 s per GB of snapshot for its own worker, and then goes to a spare if there is one. It merges them as they arrive once they exceed
+  recovery of that round applies. After a loss, any worker that has the source's rows serves it. Otherwise the partitions are read again for its users.
+- **Lost workers.** Those rows are 17 GB on one link, so a lost slot waits 10 s per GB of snapshot for its own worker, or an eighth of that if [a copy](../bugs/storage/lost-cache-doubles-night.md) exists. It then goes to a spare, or else to the copy's holder. It merges them as they arrive once they exceed
   an eighth of its memory: holding them had ended in the kernel's OOM killer. A worker that ran two slots keeps and offers both snapshots.
 - **Memory.** Recorded rows are neither combined nor compacted, so the plan records the newest partitions that fit into half of the memory,
   and the others take the ordinary path. Later jobs add them. The next snapshot is dropped under memory pressure. A user's rows are
   processed in slices: whole, a guest id's took 200 bytes each and failed a job that fits without the cache. If recorded rows still exceed
-  a worker's memory, the job ingests again without the cache. If that succeeds, the model's jobs do without it for a week, or until `--force-ingest`.
+  a worker's memory, the job ingests again without the cache. [No later job remembers that](../bugs/memory/failure-disables-cache.md).
 - **Storage.** A snapshot is an entry of the [segment store](stored-segments.md), under its job's dataset. It is written after ingest and
   before the segments, evicted after them, and replaces the previous one when its job has succeeded. It is then read into the page cache, which
   direct writes bypass, so the next job does not wait for the disk if the memory has stayed free.
 - **Speeds.** Ranges follow the [workers' speeds](unequal-segments.md), and so does their order, so a new plan moves nearly every snapshot and shard: 160 s on 128 machines, or 0.6 of a night's training (we had calculated 35 s). Among 128 shared hosts, some share is off
   by 15% every night. So once a job has cached partitions, the plan changes only when the earlier jobs' speeds would have saved that much in the later ones. Noise gives no such saving, and short jobs count little.
   At first only a job that had *reused* partitions waited for this. The cold job, and any small job between two nights, therefore replanned at once and moved every snapshot.
+  Each job also added a fourteenth of that cost, so that a worker that was left out is tried again. With noisy speeds, that moved all snapshots every 14 nights for no gain. It now counts only while a worker is left out.
 
 ## Options that were not built
 
@@ -44,7 +46,6 @@ weighs the rows, and encodes the next snapshot, in one pass over each user.
 | A file per day against a lasting dictionary | Only 1/28 is written per night. But a pair's item is stored on each of its days, the merge has 28 inputs per user, and compacting the dictionary rewrites them all |
 | A cache at the readers | It survives any change of ranges, but shuffles and interns all rows every night |
 | An item's rank as its index, and gaps between a user's items | It saves a byte per pair. But every night would translate all pairs, and popular items would no longer share cache lines |
-| A second copy of each snapshot | It would spare the read after a lost disk, for 4 GB more on the link every night, and on a disk of 24 GB that three versions nearly fill |
 | Weighing the log's end by training rows only | It needs the held-out rows of each day. They now count, as they did with a refit |
 
 ## Measurements
@@ -109,7 +110,6 @@ So the goals of a quarter and a half are still missed at this size, and a small 
 
 ## What remains
 
-- A lost disk costs a read and a parse of every partition, and 17 GB on one link, although only its users' rows are sent. Merging those rows on all workers first would still send 10 GB, calculated, since each part needs its items' ids.
-- A job reads and rewrites the whole snapshot, and reads no input until that is loaded. At 150 MB/s the read alone would take 27 s, unless the page cache has it.
-  An offer needs only the header, but a load that fails afterwards would then have to end the attempt.
+- Without a copy, a lost disk costs a read and a parse of every partition, and 17 GB on one link. Merging those rows on all workers first would still send 10 GB, calculated, since each part needs its items' ids.
+- A job reads and rewrites the whole snapshot. At 150 MB/s the read alone would take 27 s, unless the page cache has it.
 - A night whose ranges move sends 4.5 GB per worker over at most two connections.

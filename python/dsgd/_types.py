@@ -189,6 +189,7 @@ class JobStatus(TypedDict):
     queue_position: NotRequired[int]
     suspension_count: NotRequired[int]
     skipped_ingest: NotRequired[bool]
+    cache_miss_reason: NotRequired[str]
     stored_segment_copies: NotRequired[int]
     publication: NotRequired[TransferStatus]
 

@@ -211,8 +211,6 @@ class Ingest::State : public std::enable_shared_from_this<State> {
 
   void ReportFailure() {
     if (error_->GetCode() != ErrorCode::kResourceExhausted) return callbacks_.on_failed(*error_);
-    if (callbacks_.on_recording_failed && pipeline_->RecordsManyRows())
-      return callbacks_.on_recording_failed();
     RunInBackground(
         executor_, loop_,
         [spec = spec_, count = executor_.GetThreadCount()] { CheckSampledMemory(spec, count); },
@@ -220,6 +218,9 @@ class Ingest::State : public std::enable_shared_from_this<State> {
           const auto state = weak_state.lock();
           if (!state) return;
           const bool is_refusal = error && error->GetCode() == ErrorCode::kResourceExhausted;
+          if (!is_refusal && state->callbacks_.on_cache_overflow &&
+              state->pipeline_->HoldsCachedRows(state->round_))
+            return state->callbacks_.on_cache_overflow();
           state->callbacks_.on_failed(is_refusal ? *error : *state->error_);
         });
   }
@@ -241,7 +242,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   // again.
   void AdvanceReading() {
     const uint32_t generation = collective_.GetGeneration();
-    if (spec_.cache && !std::exchange(has_started_loading_, true)) LoadSnapshots();
+    if (spec_.cache && !std::exchange(has_listed_snapshots_, true)) OfferSnapshots();
     // The first request of a worker without an assignment has its offer.
     if ((!spec_.cache || offer_ || listing_version_) &&
         std::exchange(reported_generation_, generation) != generation &&
@@ -253,6 +254,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
       AcceptAssignment(ParseProto<Assignment>(encoded.AsText()));
     }
     if (!listing_version_ || ended_generation_ == generation || is_finishing_) return;
+    ServeNextSnapshot();
     while (started_split_count_ < splits_.size() && CanStartTask(reading_)) {
       StartTask(reading_, [split = splits_[started_split_count_++], wait = CreateNetworkWaiter()](
                               Pipeline& pipeline, const Outbox& outbox) {
@@ -261,30 +263,45 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     }
     const size_t queued_count = splits_.size() - started_split_count_;
     if (assigned_generation_ == generation) {
-      if (queued_count == 0 && reading_.running_count == 0) FinishReading();
+      if (queued_count == 0 && reading_.running_count == 0 && !is_serving_snapshot_)
+        FinishReading();
     } else if (!is_request_pending_ && queued_count < executor_.GetThreadCount()) {
       RequestSplits(/*lists_held_splits=*/false);
       ScheduleAdvance();  // Worker 0 answers itself.
     }
   }
 
-  void LoadSnapshots() {
-    const auto offer = Bind([this](std::vector<std::vector<Buffer>> snapshots) {
-      try {
-        if (!listing_version_) offer_ = pipeline_->GetCache().OfferSnapshots(std::move(snapshots));
-      } catch (...) {
-        error_ = GetCurrentError();
-      }
-    });
-    if (!spec_.source->HasExcludedUsers()) return callbacks_.load_snapshots(offer);
-    // The offer depends on them. The second task ends once the first has read them.
-    const auto read_users = [](Pipeline& pipeline, const Outbox&) { pipeline.ReadExcludedUsers(); };
-    StartTask(reading_, read_users);
-    callbacks_.load_snapshots(
-        Bind([this, offer, read_users](std::vector<std::vector<Buffer>> snapshots) {
-          if (listing_version_) return;
-          StartTask(reading_, read_users,
-                    [offer, snapshots = std::move(snapshots)] { offer(snapshots); });
+  void OfferSnapshots() {
+    // The offer depends on them.
+    if (spec_.source->HasExcludedUsers())
+      StartTask(reading_, [](Pipeline& pipeline, const Outbox&) { pipeline.ReadExcludedUsers(); });
+    callbacks_.list_snapshots(Bind([this](std::vector<StoredSnapshot> snapshots) {
+      if (listing_version_) return;
+      for (StoredSnapshot& snapshot : snapshots)
+        snapshot_loaders_.push_back(std::exchange(snapshot.load, {}));
+      const auto offer = std::make_shared<shuffle::CacheOffer>();
+      StartTask(
+          reading_,
+          [offer, snapshots = std::move(snapshots)](Pipeline& pipeline, const Outbox&) {
+            *offer = pipeline.OfferSnapshots(snapshots);
+          },
+          [this, offer] { offer_ = std::move(*offer); });
+    }));
+  }
+
+  // One at a time, since the blocks of other workers take memory until they are sent.
+  void ServeNextSnapshot() {
+    if (unsent_sources_.empty() || std::exchange(is_serving_snapshot_, true)) return;
+    auto entry = unsent_sources_.extract(unsent_sources_.begin());
+    snapshot_loaders_[entry.key()](
+        Bind([this, sources = std::move(entry.mapped())](std::vector<Buffer> buffers) {
+          StartTask(
+              reading_,
+              [sources, snapshot = std::make_shared<std::vector<Buffer>>(std::move(buffers)),
+               wait = CreateNetworkWaiter()](Pipeline& pipeline, const Outbox& outbox) {
+                pipeline.SendCachedRows(std::move(*snapshot), sources, wait, outbox);
+              },
+              [this] { is_serving_snapshot_ = false; });
         }));
   }
 
@@ -296,9 +313,8 @@ class Ingest::State : public std::enable_shared_from_this<State> {
       for (const Assignment::Split& split : splits_) request.add_held_splits(split.index());
       if (listing_ && std::ranges::count(replacements_, 0U) > 0)
         *request.mutable_listing() = *listing_;
-      if (offer_ && !listing_version_) *request.mutable_offer() = *offer_;
-      for (const uint32_t source : pipeline_->GetCache().GetServedSources())
-        request.add_served_sources(source);
+      if (offer_) *request.mutable_offer() = *offer_;
+      request.mutable_served_sources()->Assign(served_sources_.begin(), served_sources_.end());
     }
     collective_.SendSplitRequest(Buffer::CopyFrom(request.SerializeAsString()));
     is_request_pending_ = true;
@@ -316,12 +332,12 @@ class Ingest::State : public std::enable_shared_from_this<State> {
       pipeline_->AcceptAssignment(assignment);
       listing_version_ = assignment.listing_version();
       unprefetched_shards_ = pipeline_->PredictOwnShards();
-      if (spec_.cache) {
-        StartTask(reading_,
-                  [wait = CreateNetworkWaiter()](Pipeline& pipeline, const Outbox& outbox) {
-                    pipeline.SendCachedRows(wait, outbox);
-                  });
-      }
+    }
+    for (const Assignment::ServedSource& served : assignment.served_sources()) {
+      RequireValid(served.snapshot() < snapshot_loaders_.size(), shuffle::kIngestSubject,
+                   "snapshot of a source");
+      served_sources_.push_back(served.source());
+      unsent_sources_[served.snapshot()].push_back(served.source());
     }
     pipeline_->GetCache().AddLostSources(assignment);
     splits_.insert(splits_.end(), assignment.splits().begin(), assignment.splits().end());
@@ -337,7 +353,7 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     if (!dispatcher_) return;
     for (const auto& [worker, assignment] :
          dispatcher_->DispatchSplits(replacements_, std::exchange(requests_, {}))) {
-      collective_.SendAssignment(worker, Buffer::CopyFrom(assignment.SerializeAsString()));
+      collective_.SendAssignment(worker, assignment);
     }
   }
 
@@ -571,8 +587,12 @@ class Ingest::State : public std::enable_shared_from_this<State> {
   std::vector<uint32_t> replacements_;
 
   TaskGroup reading_;
-  bool has_started_loading_ = false;
+  bool has_listed_snapshots_ = false;
   std::optional<shuffle::CacheOffer> offer_;
+  std::vector<decltype(StoredSnapshot::load)> snapshot_loaders_;  // Like the offer's snapshots.
+  std::vector<uint32_t> served_sources_;
+  std::map<uint32_t, std::vector<uint32_t>> unsent_sources_;  // By snapshot.
+  bool is_serving_snapshot_ = false;
   bool has_started_listing_ = false;
   std::optional<shuffle::SplitDispatcher> dispatcher_;  // On worker 0.
   std::vector<shuffle::SplitRequest> requests_;  // Of this generation, until they are dispatched.

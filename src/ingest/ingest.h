@@ -32,7 +32,15 @@ struct CacheSpec {
   uint64_t capacity_bytes = 0;  // With 0, this worker makes no snapshot.
   TimeWindow window;            // These two are those of the source.
   std::optional<RowTime> half_life;
-  bool declines_recording = false;  // No worker then uses the cache.
+};
+
+// A snapshot of an earlier ingest with the same seed and validation fraction.
+struct StoredSnapshot {
+  Buffer header;  // Its first buffer.
+  uint64_t byte_count = 0;
+  bool is_copy = false;  // It is here in case another worker is lost.
+  // Delivers all verified buffers in bounded time. Otherwise the caller replaces the Ingest.
+  std::function<void(std::function<void(std::vector<Buffer>)> on_loaded)> load;
 };
 
 struct IngestSpec {
@@ -102,6 +110,7 @@ struct IngestResult {
   // The recorded partitions of InputOptions::inputs that have rows, and those that were not read.
   uint32_t partition_count = 0;
   uint32_t reused_partition_count = 0;
+  std::string cache_miss_reason;  // Why input was read; empty if none was.
 };
 
 // All are called on the event loop, and never inside a call to Ingest.
@@ -111,13 +120,12 @@ struct IngestCallbacks {
   std::function<void(uint32_t worker, Packet packet, std::function<void()> on_delivered)> send;
   // A second call for one shard may cancel the first.
   std::function<void(uint32_t shard, std::function<void(Buffer)> on_fetched)> fetch_initial_shard;
-  // With IngestSpec::cache. It delivers, in bounded time, any number of snapshots of earlier
-  // ingests with the same seed and validation fraction. Their content must have been verified.
-  std::function<void(std::function<void(std::vector<std::vector<Buffer>>)> on_loaded)>
-      load_snapshots;
-  // May be empty. It replaces on_failed if the recorded rows, which are not compacted, may be why
-  // this worker lacks memory. An ingest with CacheSpec::declines_recording may then succeed.
-  std::function<void()> on_recording_failed;
+  // With IngestSpec::cache. It delivers any number of snapshots in bounded time, the preferred
+  // first.
+  std::function<void(std::function<void(std::vector<StoredSnapshot>)> on_listed)> list_snapshots;
+  // May be empty. It replaces on_failed if this worker lacks memory while it holds cached or
+  // recorded rows, which are not compacted, and an ingest without IngestSpec::cache should fit.
+  std::function<void()> on_cache_overflow;
   // The worker must keep this Ingest until all workers have finished, as it may still relay
   // or serve a replacement.
   std::function<void(IngestResult)> on_finished;

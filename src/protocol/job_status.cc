@@ -78,6 +78,7 @@ void to_json(Json& json, const JobStatus& status) {
     for (const char* key : {"pair_sample", "held_out_pair_sample"}) json["dataset"].erase(key);
     json["dataset"]["reused_partition_count"] = status.reused_partition_count;
   }
+  if (!status.cache_miss_reason.empty()) json["cache_miss_reason"] = status.cache_miss_reason;
   if (status.comparison) json["comparison"] = *status.comparison;
   if (status.submission) json["checks"] = status.checks;
   if (status.output) json["output"] = *status.output;

@@ -93,6 +93,7 @@ struct JobStatus {
   std::optional<std::string> digest;
   std::optional<uint64_t> version;
   uint32_t reused_partition_count = 0;    // Not in `dataset`, which is part of the model.
+  std::string cache_miss_reason;          // Why ingest has read input.
   std::optional<DatasetSummary> dataset;  // Set by ingest.
   TrainingProgress progress;
   PhaseSeconds seconds;

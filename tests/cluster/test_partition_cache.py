@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -94,6 +95,18 @@ def wait_for_one_snapshot_per_worker(cluster):
         wait_until(lambda name=name: len(list_cache_files(cluster, name, "snapshot")) == 1)
 
 
+def wait_for_snapshot_copies(cluster):
+    def list_datasets():
+        return [
+            path.name.split("-")[0]
+            for name in cluster.list_workers()
+            for pattern in ("snapshot", "copy")
+            for path in list_cache_files(cluster, name, pattern)
+        ]
+
+    wait_until(lambda: list(Counter(list_datasets()).values()) == [2 * cluster.worker_count])
+
+
 @pytest.mark.parametrize("suffix", ["parquet", "csv"])
 def test_nights_reuse_the_days_of_other_windows_and_options(run_night, tmp_path, suffix):
     stars = write_log(tmp_path / "stars", suffix, seed=1)
@@ -125,8 +138,9 @@ def test_only_a_user_who_returns_invalidates_cached_days(run_night, cluster, tmp
     assert run_night(*job, *select_window(0)) == 0
     assert run_night(*job, *select_window(0), *write_user_list(path, [999, *range(20)])) == 5
     assert run_night(*job, *select_window(1), *write_user_list(path, [*range(40), 999])) == 4
+    wait_for_snapshot_copies(cluster)
     cluster.run("cluster", "drain", "worker-0")  # The other workers' ranges move.
-    assert run_night(*job, *select_window(1), *write_user_list(path, [*range(41), 999])) == 0
+    assert run_night(*job, *select_window(1), *write_user_list(path, [*range(41), 999])) == 5
     cluster.run("cluster", "drain", "worker-0", "--undo")
     assert run_night(*job, *select_window(1), *write_user_list(path, [*range(42), 999])) == 5
     assert run_night(*job, *select_window(1), *write_user_list(path, range(42))) == 4
@@ -189,13 +203,16 @@ def test_the_cache_follows_restarts_damage_and_other_workers(cluster, run_night,
     cluster.start()
     assert run_night(*job, *select_window(1)) == 4
     for first_day, damage in [(2, lambda data: data[:-1] + b"?"), (3, lambda data: data[:100])]:
-        wait_for_one_snapshot_per_worker(cluster)
-        name = f"worker-{first_day}"
-        cluster.kill(name)
-        for part in list_cache_files(cluster, name, "0"):
-            part.write_bytes(damage(part.read_bytes()))
+        wait_for_snapshot_copies(cluster)
+        name, copy_holder = f"worker-{first_day}", f"worker-{(first_day + 1) % 4}"
+        names = [name] if first_day == 2 else [name, copy_holder]
+        cluster.kill(*cluster.list_workers())
+        for holder in names:
+            for part in list_cache_files(cluster, holder, "0"):
+                part.write_bytes(damage(part.read_bytes()))
         cluster.start()
-        assert run_night(*job, *select_window(first_day)) == 0
+        reused_count = run_night(*job, *select_window(first_day))
+        assert reused_count == (0 if copy_holder in names else 4)
         assert "does not match its digest" in cluster.read_log(name)
     assert run_night(*job, *select_window(4)) == 4
 
@@ -211,8 +228,8 @@ def test_a_night_replaces_a_malformed_snapshot_whose_digests_match(
     run_night(*job, *select_window(0))
     wait_for_one_snapshot_per_worker(cluster)
     cluster.kill("worker-0")
-    (part,) = list_cache_files(cluster, "worker-0", "0")
-    manifest = part.with_suffix(".snapshot")
+    (manifest,) = list_cache_files(cluster, "worker-0", "snapshot")
+    part = manifest.with_suffix(".0")
     original = part.read_bytes()
     malformed = original[:-500] + b"\xff" * 500
     if is_well_formed:  # The values of the odd days are float32.
@@ -270,5 +287,9 @@ def test_a_job_whose_rows_crowd_one_worker_ingests_again_without_the_cache(start
     expected = run_dsgd_json("train", *job, "--output", tmp_path / "expected")
     status = cluster.run_json("submit", *job, "--model=m", "--wait")
     assert (status["digest"], status["attempt"]) == (expected["digest"], 2)
+    assert status["cache_miss_reason"] == "the cache did not fit into a worker's memory"
+    # The failure is not remembered.
+    job[0] = write_log(tmp_path / "small")
+    cluster.run("submit", *job, "--model=m", "--max-shrinkage=1", "--allow-empty-days", "--wait")
     status = cluster.run_json("submit", *job, "--model=m", "--min-user-pairs=2", "--wait")
-    assert status["attempt"] == 1
+    assert status["dataset"]["reused_partition_count"] == DAY_COUNT

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "simulation/job_sequence_test.h"
 #include "simulation/planted_bugs.h"
 #include "simulation/script.h"
 #include "simulation/simulation.h"
@@ -18,102 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
-constexpr const char* kRatings = "synthetic:ratings=5000";
-
-JobRequest CreateRequest(const std::string& input = kRatings) {
-  JobRequest request{.model = "m", .input = {.inputs = {input}}};
-  request.options.rank = 8;
-  request.options.epochs = 2;
-  request.options.grid_size = 6;
-  return request;
-}
-
-// A cluster without the checkers of RunSimulation, for several jobs in sequence.
-class KnownIssueTest : public testing::Test {
- protected:
-  void StartCluster(uint32_t worker_count) {
-    scenario.worker_count = worker_count;
-    scenario.domain_count = std::max(worker_count, 1U);
-    cluster.emplace(simulator, scenario);
-    cluster->on_progress = [](const std::string&, const ProgressEvent&) {};
-    cluster->on_elected = [](const std::string&) {};
-    simulator.RunFor(5s);
-  }
-
-  template <typename Method, typename... Arguments>
-  Json CallLeader(Method method, const Arguments&... arguments) {
-    std::optional<CoordinatorResult> result;
-    DSGD_CHECK(simulator.RunUntil([&] { return !cluster->GetLeaderName().empty(); }, 10s));
-    Coordinator& coordinator = cluster->FindProcess(cluster->GetLeaderName())->leader->coordinator;
-    (coordinator.*method)(arguments...,
-                          [&](CoordinatorResult reply) { result = std::move(reply); });
-    DSGD_CHECK(simulator.RunUntil([&] { return result.has_value(); }, 10s));
-    if (const Error* error = std::get_if<Error>(&*result)) throw Error(*error);
-    return std::get<Json>(*result);
-  }
-
-  std::string SubmitJob(const JobRequest& request) {
-    return CallLeader(&Coordinator::SubmitJob, request).at("job_id");
-  }
-
-  Json GetStatus(const std::string& job_id) { return CallLeader(&Coordinator::GetJob, job_id); }
-
-  // Returns the status once the job has ended or `timeout` has elapsed.
-  Json WaitForJob(const std::string& job_id, Duration timeout = 1min) {
-    const TimePoint deadline = simulator.GetTime() + timeout;
-    while (true) {
-      simulator.RunFor(1s);
-      Json status = GetStatus(job_id);
-      if (status.at("state") == "committed" || status.at("state") == "failed" ||
-          simulator.GetTime() >= deadline) {
-        return status;
-      }
-    }
-  }
-
-  Json RunJob(const JobRequest& request) { return WaitForJob(SubmitJob(request)); }
-
-  // Runs a job on `day_count` days from January `first_day`, and returns how many were cached.
-  int CountReusedDays(const std::string& model, const std::string& input, int first_day,
-                      int day_count) {
-    const std::string log =
-        fmt::format("synthetic:users=300,plays_per_day=3,days={},first_day=2027-01-{:02}",
-                    day_count, first_day);
-    scenario.inputs[input] =
-        OpenInputSource({.inputs = {log}, .time_column = "day"}, Objective::kPlays, {});
-    JobRequest request = CreateRequest(input);
-    request.model = model;
-    request.input.time_column = "day";
-    request.options.objective = Objective::kPlays;
-    const Json status = RunJob(request);
-    EXPECT_EQ(status.at("state"), "committed") << status.dump();
-    simulator.RunFor(5s);
-    return status.at("dataset").at("reused_partition_count");
-  }
-
-  void CrashNode(const std::string& name) { cluster->nodes.at(name).process.reset(); }
-
-  // Leaves room for the disk's probe, but not for a version.
-  void FillDisks(const std::vector<std::string>& names) {
-    for (const std::string& name : names) {
-      uint64_t blob_bytes = 0;  // Stored segments yield their space.
-      for (const FileEntry& file : cluster->FindProcess(name)->blob_files.ListFiles())
-        blob_bytes += file.size;
-      cluster->nodes.at(name).disk.SetCapacity(blob_bytes + 5000);
-    }
-  }
-
-  Simulator simulator{1};
-  Scenario scenario{
-      .max_link_delay = 1ms,
-      .max_bulk_delay = 1ms,
-      .max_task_delay = 1ms,
-      .max_disk_delay = 1ms,
-      .max_etcd_latency = 1ms,
-      .inputs = {{kRatings, OpenInputSource({.inputs = {kRatings}}, Objective::kRatings, {})}}};
-  std::unique_ptr<SimulatedProcess> leader_loop;  // If set, it must outlive `cluster`.
-  std::optional<SimulatedCluster> cluster;
-};
+using KnownIssueTest = JobSequenceTest;
 
 // journal/bugs/training/rack-move-overlaps-training.md
 TEST(KnownIssue, AMoveToAnotherWorkerOverlapsTheFirstPass) {
@@ -280,28 +186,6 @@ TEST_F(KnownIssueTest, ALeaderThatIsCutOffFromTheWorkersListsAnIntactVersionAsUn
         CallLeader(&Coordinator::ListVersions, "m").dump().find("unreadable") != std::string::npos;
   }
   EXPECT_TRUE(was_unreadable);
-}
-
-TEST_F(KnownIssueTest, AnotherModelOfTheSameInputHidesTheCachedDays) {
-  StartCluster(3);
-  const auto run_night = [&](const std::string& input, int first_day) {
-    CountReusedDays("short", input, first_day + 5, 1);
-    return CountReusedDays("long", input, first_day, 6);
-  };
-  run_night("/first.files.json", 1);
-  ASSERT_EQ(run_night("/first.files.json", 2), 5);
-  EXPECT_EQ(run_night("/second.files.json", 3), 1);
-}
-
-TEST_F(KnownIssueTest, OneLostDiskMakesANightReadEveryDayAgain) {
-  StartCluster(6);
-  CountReusedDays("m", "/plays", 1, 5);
-  ASSERT_EQ(CountReusedDays("m", "/plays", 2, 5), 4);
-  CrashNode("worker-1");
-  cluster->nodes.at("worker-1").disk.Erase();
-  cluster->StartProcess("worker-1");
-  simulator.RunFor(10s);
-  EXPECT_EQ(CountReusedDays("m", "/plays", 3, 5), 0);
 }
 
 // journal/bugs/operations/fast-clock-fails-jobs.md

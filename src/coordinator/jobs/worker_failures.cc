@@ -17,6 +17,9 @@ bool WorkerFailures::RecordReport(const RunState& state, const NodeRecord& node,
                     AttemptEnd::kCorruption};
   } else if (report.has_conflict()) {
     attempt_end_ = {report.conflict()};
+  } else if (report.has_cache_overflow()) {
+    attempt_end_ = {fmt::format("the cache of partitions does not fit into memory on {}", name),
+                    AttemptEnd::kCacheOverflow};
   } else if (report.has_failure()) {
     if (!job_failure_) job_failure_ = {report.failure()};
   } else if (report.has_local_failure()) {

@@ -141,6 +141,7 @@ std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeR
   }
   std::vector<const NodeRecord*> workers;
   std::map<std::string, double> factors;
+  bool has_omitted_worker = false;
   for (const auto& [name, node] : nodes) {
     if (host_totals.at(node.identity.GetHostId()).busy_seconds > 0 &&
         node.identity.capacity.cpu_count > 0) {
@@ -148,6 +149,7 @@ std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeR
     } else if (factors_.contains(name)) {
       // A worker that was left out for its speed is tried again after a few jobs.
       factors[name] = std::sqrt(factors_.at(name));
+      has_omitted_worker |= GetFactor(planned_factors_, name) <= 1 / kSpeedTolerance;
     }
   }
   if (workers.empty()) return {};
@@ -174,7 +176,7 @@ std::vector<MetaWrite> WorkerSpeeds::RecordJob(const std::map<std::string, NodeR
   }
   if (std::isfinite(peak_time_ratio))
     regret_ = std::max(0.0, regret_ + job_weight * (peak_time_ratio - 1));
-  regret_ += job_weight * kMinRegretPerJob;
+  if (has_omitted_worker) regret_ += job_weight * kMinRegretPerJob;
   factors_ = std::move(factors);
   for (const auto& [name, node] : nodes) {
     if (factors_.contains(name) && std::ranges::count(workers, &node) == 0 &&

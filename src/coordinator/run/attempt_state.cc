@@ -26,6 +26,14 @@ void ClearAttempt(RunState& state, uint32_t uncommitted_sub_epochs) {
                                 uncommitted_sub_epochs);
 }
 
+std::string GetCacheMissReason(const JobRunSpec& spec, const RunState& state,
+                               const WorkerView::Status& status) {
+  if (OmitsCache(state)) return "the cache did not fit into a worker's memory";
+  if (!spec.reuses_segments) return "the job has --force-ingest";
+  if (state.has_found_corruption()) return "an earlier attempt found damaged data";
+  return status.cache_miss_reason();
+}
+
 }  // namespace
 
 RunState BeginAttempt(const JobRunSpec& spec, const RunState& state, const WorkerView& workers,
@@ -62,6 +70,7 @@ RunState RecordIngestResult(const JobRunSpec& spec, const RunState& state,
   next.set_fingerprint(first_status.fingerprint());
   next.set_content_digest(first_status.content_digest());
   next.set_reused_partition_count(first_status.reused_partition_count());
+  next.set_cache_miss_reason(GetCacheMissReason(spec, state, first_status));
   Placement& placement = *next.mutable_placement();
   const std::vector<SlotHost> hosts = ListSlotHosts(placement);
   placement.set_slot_count(static_cast<uint32_t>(hosts.size()));
@@ -87,6 +96,8 @@ std::variant<RunState, JobFailure> EndAttempt(RunState state, const AttemptEnd& 
         fmt::format("gave up after {} attempts; in the last, {}", state.attempt(), end.reason)};
   }
   if (end.cause == AttemptEnd::kUnequalSegments) state.set_requires_equal_segments(true);
+  if (end.cause == AttemptEnd::kCacheOverflow)
+    state.set_cache_overflow_worker_count(state.healthy_worker_count());
   if (end.cause == AttemptEnd::kTransferMemory) state.set_awaits_transfers(true);
   if (end.cause == AttemptEnd::kStraggler || end.cause == AttemptEnd::kUnequalSegments)
     state.clear_dataset();

@@ -7,6 +7,7 @@
 
 #include "base/json.h"
 #include "base/median.h"
+#include "coordinator/run/slot_planner.h"
 #include "model/metadata.h"
 #include "model/pass.h"
 
@@ -22,9 +23,11 @@ constexpr double kCommitSourceCount = 4;
 constexpr double kRereadPairsPerSecond = 6e6;
 constexpr Duration kMaxSilenceTimeout = std::chrono::seconds(90);  // Far below kProgressTimeout.
 
-// The worker's part of the attempt is repeated, without its cache.
-double EstimateIngestLossSeconds(const JobRunSpec& spec, const RunState& state, int64_t unix_ms) {
-  const uint64_t cached_pair_count = spec.reuses_segments && spec.gate.previous
+// The worker's part of the attempt is repeated, and its cached pairs are read unless they have a
+// copy.
+double EstimateIngestLossSeconds(const JobRunSpec& spec, const RunState& state, bool has_cache_copy,
+                                 int64_t unix_ms) {
+  const uint64_t cached_pair_count = spec.reuses_segments && spec.gate.previous && !has_cache_copy
                                          ? spec.gate.previous->metadata.dataset.rating_count
                                          : 0;
   return static_cast<double>(unix_ms - state.attempt_started_at_ms()) / 1e3 +
@@ -63,7 +66,8 @@ Duration ComputeSilenceTimeout(const JobRunSpec& spec, const RunState& state,
   double loss_seconds = 0;
   if (IsBeforeTraining(state) &&
       (placement.segments().empty() || std::ranges::any_of(placement.segments(), is_only_holder))) {
-    loss_seconds = EstimateIngestLossSeconds(spec, state, unix_ms);
+    loss_seconds = EstimateIngestLossSeconds(
+        spec, state, SlotPlanner(placement, workers).HasSnapshotCopy(node), unix_ms);
   } else if (std::ranges::binary_search(ListParticipants(placement), node)) {
     loss_seconds = EstimateJoinSeconds(spec, state, workers) / kCommitSourceCount;
   }

@@ -36,6 +36,7 @@ proto::job::RunDefinition DefineRun(const JobRunSpec& spec, const RunState& stat
         previous->metadata.dataset.excluded_user_count.value_or(0));
   }
   definition.set_model(spec.model);
+  definition.set_omits_cache(OmitsCache(state));
   definition.set_reuses_partitions(spec.reuses_segments && !state.has_found_corruption());
   definition.mutable_ingest_nodes()->Assign(placement.nodes().begin(),
                                             placement.nodes().begin() + node_count);

@@ -84,7 +84,8 @@ struct AttemptEnd {
     kCorruption,      // As kStall. Later attempts use no cached partition, which may be the cause.
     kStraggler,       // The next attempt builds other segments.
     kLostCheckpoint,  // The workers could not fetch it.
-    // In these three, the job does not fit into memory.
+    // In these four, the job does not fit into memory.
+    kCacheOverflow,
     kUnequalSegments,
     kTooFewWorkers,
     kTransferMemory,
@@ -140,6 +141,11 @@ inline bool IsBeforeTraining(const RunState& state) {
 // Whether the attempt's segments have owners.
 inline bool HasPlacedSegments(const RunState& state) {
   return GetPhase(state) >= RunPhase::kReplicating;
+}
+// Whether the attempt ingests without the cache of partitions.
+inline bool OmitsCache(const RunState& state) {
+  return state.cache_overflow_worker_count() > 0 &&
+         state.healthy_worker_count() <= state.cache_overflow_worker_count();
 }
 // Whether the attempt has started to ingest or to load its segments.
 bool HoldsMemory(const RunState& state);

@@ -108,6 +108,7 @@ JobStatus DescribeStoredRun(const RunState& state, int64_t unix_ms) {
     status.state = JobState::kSuspended;
   if (!state.summary_json().empty()) status.dataset = ParseSummary(state);
   status.reused_partition_count = state.reused_partition_count();
+  status.cache_miss_reason = state.cache_miss_reason();
   if (!state.progress_json().empty()) ParseJsonText(state.progress_json()).get_to(status.progress);
   status.progress.epochs_committed = state.epochs_committed();
   status.max_sub_epochs_repeated = state.max_sub_epochs_repeated();

@@ -18,9 +18,10 @@ using Status = WorkerView::Status;
 
 // An input that makes workers crash would otherwise be retried until the deadline (P1).
 constexpr int kMaxSlotMoveCount = 1000;
-// Without its snapshot, a slot receives about eight times the snapshot's size over one link. The
-// timeout is a quarter of that time at 200 MB/s (journal/design/partition-cache.md).
-constexpr uint64_t kSnapshotBytesPerMillisecond = 100'000;
+// A slot that moves receives its snapshot over one link, and without a copy about eight times as
+// much. The timeout is a quarter of that time at 200 MB/s (journal/design/partition-cache.md).
+constexpr uint64_t kSnapshotBytesPerMillisecond = 800'000;
+constexpr uint64_t kRereadBytesPerSnapshotByte = 8;
 constexpr Duration kMaxReturnTimeout = std::chrono::minutes(1);
 
 }  // namespace
@@ -87,21 +88,39 @@ bool SlotPlanner::IsIngestNeeded() const {
                                [&](uint32_t segment) { return HasReplica(segment); }));
 }
 
+bool SlotPlanner::HasSnapshot(const Node& node, uint32_t slot) const {
+  const Status* status = workers_.FindStatus(node);
+  return status != nullptr && std::ranges::count(status->cached_slots(), slot) > 0;
+}
+
+bool SlotPlanner::HasSnapshotCopy(uint32_t slot) const {
+  return slot < hosts_.size() &&
+         std::ranges::any_of(
+             placement_.nodes(),
+             [&](const Node& node) {
+               return node.name() != GetNode(placement_, hosts_[slot].node).name() &&
+                      HasSnapshot(node, slot) && workers_.GetHealth(node) == NodeHealth::kHealthy;
+             });
+}
+
 Duration SlotPlanner::ComputeReturnTimeout() const {
   const std::vector<Node> candidates = workers_.ListHealthyWorkers();
-  bool is_worker_absent = false;
+  uint64_t received_snapshot_count = 0;
   uint64_t snapshot_bytes = 0;
-  for (const SlotHost& host :
-       hosts_ | std::views::take(CountSegmentWorkers(ListSpeeds(placement_)))) {
-    const Node& node = GetNode(placement_, host.node);
-    is_worker_absent |=
-        IsLost(host) && std::ranges::count(candidates, node.name(), &Node::name) == 0;
+  const size_t building_count =
+      std::min<size_t>(hosts_.size(), CountSegmentWorkers(ListSpeeds(placement_)));
+  for (uint32_t slot = 0; slot < building_count; ++slot) {
+    const Node& node = GetNode(placement_, hosts_[slot].node);
+    if (IsLost(hosts_[slot]) && std::ranges::count(candidates, node.name(), &Node::name) == 0) {
+      received_snapshot_count = std::max(received_snapshot_count,
+                                         HasSnapshotCopy(slot) ? 1 : kRereadBytesPerSnapshotByte);
+    }
     if (const Status* status = workers_.FindStatus(node))
       snapshot_bytes = std::max(snapshot_bytes, status->snapshot_bytes());
   }
-  if (!is_worker_absent) return {};
-  return std::min<Duration>(
-      kMaxReturnTimeout, std::chrono::milliseconds(snapshot_bytes / kSnapshotBytesPerMillisecond));
+  return std::min<Duration>(kMaxReturnTimeout,
+                            std::chrono::milliseconds(received_snapshot_count * snapshot_bytes /
+                                                      kSnapshotBytesPerMillisecond));
 }
 
 std::variant<std::monostate, Placement, AttemptEnd> SlotPlanner::MoveLostSlots() const {
@@ -133,7 +152,8 @@ std::variant<std::monostate, Placement, AttemptEnd> SlotPlanner::MoveLostSlots()
     const std::string& name = GetNode(placement_, hosts_[slot].node).name();
     const auto host = std::ranges::min_element(candidates, {}, [&](const Node& node) {
       return std::tuple(slot_counts[node.incarnation()],
-                        building_hosts.contains(node.incarnation()), node.name() != name);
+                        building_hosts.contains(node.incarnation()), node.name() != name,
+                        !HasSnapshot(node, slot));
     });
     const size_t slot_count =
         host == candidates.end() ? SIZE_MAX : slot_counts[host->incarnation()]++;

@@ -33,6 +33,8 @@ class SlotPlanner {
   // Returns how long a lost slot should wait for its worker, whose disk has its snapshot. It is 0
   // if the workers of all lost slots have returned.
   Duration ComputeReturnTimeout() const;
+  // Whether a healthy worker other than the slot's host has a snapshot that the slot has built.
+  bool HasSnapshotCopy(uint32_t slot) const;
   // Returns the next generation if a slot is lost, unless the ingest cannot continue.
   std::variant<std::monostate, Placement, AttemptEnd> MoveLostSlots() const;
 
@@ -47,6 +49,7 @@ class SlotPlanner {
   // Returns nothing until the host has reported since the slot came to it.
   std::optional<WorkerView::Status::IngestState> FindState(const SlotHost& host) const;
   bool IsLost(const SlotHost& host) const;
+  bool HasSnapshot(const WorkerView::Node& node, uint32_t slot) const;
   bool IsBuilding(uint32_t segment, const Member& member) const;
 
   const Placement& placement_;

@@ -4,127 +4,133 @@
 
 #include <algorithm>
 #include <iterator>
+#include <map>
+#include <string_view>
 #include <utility>
 
+#include "base/proto.h"
 #include "ingest/cache/dropped_users.h"
 
 namespace dsgd::shuffle {
 
-CacheOffer PartitionCache::OfferSnapshots(std::vector<std::vector<Buffer>> snapshots) {
-  const CacheSpec& spec = *context_.spec.cache;
-  offer_.set_capacity_bytes(spec.capacity_bytes);
-  offer_.set_declines_recording(spec.declines_recording);
-  for (std::vector<Buffer>& buffers : snapshots) {
-    CacheOffer::Snapshot& offered = *offer_.add_snapshots();
-    offered.set_byte_count(CountBytes(buffers));
-    const SnapshotHeader& header =
-        offered_.emplace_back(Snapshot::Decode(std::move(buffers))).header;
+proto::ingest::CacheOffer CreateCacheOffer(std::span<const StoredSnapshot> snapshots,
+                                           RoundContext& context) {
+  const CacheSpec& spec = *context.spec.cache;
+  proto::ingest::CacheOffer offer;
+  offer.set_capacity_bytes(spec.capacity_bytes);
+  for (const StoredSnapshot& stored : snapshots) {
+    const auto header = ParseProto<SnapshotHeader>(stored.header.AsText());
+    auto& offered = *offer.add_snapshots();
+    offered.set_byte_count(stored.byte_count);
+    offered.set_is_copy(stored.is_copy);
     *offered.mutable_users() = header.users();
     for (const SnapshotHeader::Partition& partition : header.partitions()) {
-      if (CanReuse(partition.facts(), spec.window, spec.half_life) &&
-          HasAllDroppedUsers(context_.GetExcludedUsers(), partition))
-        offered.add_partition_keys(partition.key());
+      const bool is_usable = CanReuse(partition.facts(), spec.window, spec.half_life) &&
+                             HasAllDroppedUsers(context.GetExcludedUsers(), partition);
+      (is_usable ? offered.mutable_usable_keys() : offered.mutable_unusable_keys())
+          ->Add(HashPartitionKey(partition.key()));
     }
   }
-  return offer_;
+  return offer;
 }
 
-void PartitionCache::AcceptPlan(const proto::ingest::Assignment& assignment,
-                                const InputFacts& facts) {
-  const CachePlan& plan = assignment.cache_plan();
-  ValidateCachePlan(plan, context_.spec.worker_count);
+void PartitionCache::AcceptPlan(const CachePlan& plan, const InputFacts& facts) {
+  ValidateCachePlan(plan);
   RequireValid(context_.spec.cache || plan.partitions().empty(), kIngestSubject, "cache plan");
   plan_ = plan;
   rules_ = facts.pair_rules;
   grid_ = facts.layout.grid;
   if (!plan.partitions().empty() && facts.layout.stripe_count > 0 &&
       context_.spec.cache->capacity_bytes > 0)
-    next_.emplace();
-  for (uint32_t source = 0; std::cmp_less(source, plan.sources_size()); ++source) {
-    if (plan.sources(static_cast<int>(source)).worker() == context_.spec.worker_index &&
-        std::ranges::count(assignment.lost_sources(), source) == 0)
-      served_sources_.push_back(source);
-  }
+    next_buffers_.emplace();
 }
 
 void PartitionCache::AddLostSources(const proto::ingest::Assignment& assignment) {
-  lost_sources_.insert(assignment.lost_sources().begin(), assignment.lost_sources().end());
+  for (const uint32_t source : assignment.lost_sources()) {
+    RequireValid(std::cmp_less(source, plan_.sources_size()), kIngestSubject, "lost source");
+    lost_sources_.insert(source);
+  }
 }
 
-Totals PartitionCache::SendSources(const std::function<void()>& before_send, const Outbox& outbox) {
-  const std::vector<Snapshot> snapshots = std::exchange(offered_, {});
+Totals PartitionCache::SendSource(uint32_t source, const Snapshot& snapshot,
+                                  const std::function<void()>& before_send, const Outbox& outbox) {
+  RequireValid(
+      std::cmp_less(source, plan_.sources_size()) &&
+          HashRange::Parse(snapshot.header.users()).Contains(GetSourceUsers(plan_, source)),
+      kIngestSubject, "users of a source");
+  std::map<std::string_view, const RowFacts*> facts_by_key;
+  for (const SnapshotHeader::Partition& partition : snapshot.header.partitions())
+    facts_by_key[partition.key()] = &partition.facts();
   Totals totals;
-  for (const uint32_t source : served_sources_) {
-    const std::optional<int> position = FindSourceSnapshot(offer_, plan_, source);
-    RequireValid(position.has_value(), kIngestSubject, "source of a plan");
-    const Snapshot& snapshot = snapshots[position.value_or(0)];
-    for (int index = 0; index < plan_.partitions_size(); ++index) {
-      const CachePlan::Partition& planned = plan_.partitions(index);
-      if (planned.sources().empty() || planned.sources(0) != source) continue;
-      const auto cached = std::ranges::find_if(
-          snapshot.header.partitions(),
-          [&](const auto& partition) { return partition.key() == planned.key(); });
-      MergeTotals(
-          ComputePartitionTotals(AdaptRowFacts(cached->facts(), rules_, planned.layout_location()),
-                                 plan_, index, rules_, context_.spec.options.refit),
-          totals);
-    }
-    if (std::optional<Snapshot> part = SendSnapshotParts(snapshot, plan_, source, grid_,
-                                                         context_.executor, before_send, outbox))
-      own_parts_[source] = *std::move(part);
+  for (const uint32_t index : GetSourcePartitions(plan_, source)) {
+    const CachePlan::Partition& planned = plan_.partitions(static_cast<int>(index));
+    const RowFacts* const facts = facts_by_key[planned.key()];
+    RequireValid(facts != nullptr, kIngestSubject, "partition of a source");
+    if (planned.first_source() != source) continue;
+    MergeTotals(ComputePartitionTotals(AdaptRowFacts(*facts, rules_, planned.layout_location()),
+                                       plan_, index, rules_, context_.spec.options.refit),
+                totals);
   }
+  std::optional<Snapshot> own_part =
+      SendSnapshotParts(snapshot, plan_, source, grid_, context_.spec.worker_index,
+                        context_.executor, before_send, outbox);
+  const std::lock_guard lock(mutex_);
+  if (own_part && own_parts_) (*own_parts_)[source] = *std::move(own_part);
   return totals;
 }
 
 SnapshotsBySource PartitionCache::TakeSources(std::vector<Buffer> bundles, const Totals& totals) {
-  for (int index = 0; index < plan_.partitions_size(); ++index) {
-    const CachePlan::Partition& planned = plan_.partitions(index);
-    const auto facts = totals.partitions().find(index);
+  for (uint32_t index = 0; const CachePlan::Partition& planned : plan_.partitions()) {
+    const auto facts = totals.partitions().find(index++);
     if (!planned.is_validation() && !planned.is_rating() && facts != totals.partitions().end() &&
         !facts->second.cells().empty()) {
-      counted_partitions_.push_back(index);
+      counted_partitions_.push_back(facts->first);
     }
   }
-  AddSnapshotBundles(std::move(bundles), plan_, own_parts_);
-  return std::exchange(own_parts_, {});
+  SnapshotsBySource sources;
+  AddSnapshotBundles(std::move(bundles), plan_, sources);
+  // A source that has arrived from a worker that was lost afterwards may also be served here.
+  const std::lock_guard lock(mutex_);
+  sources.merge(*std::exchange(own_parts_, std::nullopt));
+  return sources;
 }
 
 bool PartitionCache::IsKeepingSnapshot() {
-  const std::lock_guard lock(next_mutex_);
-  return next_.has_value();
+  const std::lock_guard lock(mutex_);
+  return next_buffers_.has_value();
 }
 
 void PartitionCache::KeepBlocks(std::vector<Buffer> blocks) {
-  const std::lock_guard lock(next_mutex_);
-  if (next_) std::ranges::move(blocks, std::back_inserter(next_->blocks));
+  const std::lock_guard lock(mutex_);
+  if (next_buffers_) std::ranges::move(blocks, std::back_inserter(*next_buffers_));
 }
 
 void PartitionCache::KeepDictionary(Snapshot without_blocks) {
-  const std::lock_guard lock(next_mutex_);
-  if (!next_) return;
-  without_blocks.blocks = std::move(next_->blocks);
-  next_ = std::move(without_blocks);
+  const std::vector<Buffer> buffers = std::move(without_blocks).Encode();
+  const std::lock_guard lock(mutex_);
+  if (next_buffers_) next_buffers_->insert(next_buffers_->begin(), buffers.begin(), buffers.end());
 }
 
 void PartitionCache::DropSnapshot() {
-  const std::lock_guard lock(next_mutex_);
-  if (next_) spdlog::warn("the partitions are not cached: the job leaves no memory for them");
-  next_.reset();
+  const std::lock_guard lock(mutex_);
+  if (next_buffers_)
+    spdlog::warn("the partitions are not cached: the job leaves no memory for them");
+  next_buffers_.reset();
 }
 
 void PartitionCache::CompleteResult(IngestResult& result) {
-  const auto is_lost = [&](uint32_t source) { return lost_sources_.contains(source); };
   result.partition_count = counted_partitions_.size();
-  result.reused_partition_count = std::ranges::count_if(counted_partitions_, [&](int index) {
-    const CachePlan::Partition& partition = plan_.partitions(index);
-    return ListUncachedUsers(plan_, partition).empty() &&
-           std::ranges::none_of(partition.sources(), is_lost);
+  result.reused_partition_count = std::ranges::count_if(counted_partitions_, [&](uint32_t index) {
+    const auto has_partition = [&](uint32_t source) { return HasPartition(plan_, source, index); };
+    return plan_.partitions(static_cast<int>(index)).is_complete() &&
+           std::ranges::none_of(lost_sources_, has_partition);
   });
-  if (!next_) return;
-  std::vector<Buffer> buffers = next_->Encode();
-  if (CountBytes(buffers) > context_.GetSpareTrainingByteCount()) return DropSnapshot();
-  result.snapshot = std::move(buffers);
-  next_.reset();
+  result.cache_miss_reason = lost_sources_.empty()
+                                 ? plan_.miss_reason()
+                                 : "the only copy of a worker's cache was lost during ingest";
+  if (!next_buffers_) return;
+  if (CountBytes(*next_buffers_) > context_.GetSpareTrainingByteCount()) return DropSnapshot();
+  result.snapshot = *std::exchange(next_buffers_, std::nullopt);
 }
 
 Totals ComputePartitionTotals(RowFacts facts, const CachePlan& plan, uint32_t index,

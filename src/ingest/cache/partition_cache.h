@@ -16,24 +16,25 @@
 
 namespace dsgd::shuffle {
 
+// Reads only the headers. It blocks if the job has excluded users. Throws kCorruption.
+proto::ingest::CacheOffer CreateCacheOffer(std::span<const StoredSnapshot> snapshots,
+                                           RoundContext& context);
+
 // The methods are listed in the order of their calls. They throw Error.
 class PartitionCache {
  public:
   explicit PartitionCache(RoundContext& context) : context_(context) {}
 
-  // On the loop, only before AcceptPlan, and once the context has read its excluded users.
-  CacheOffer OfferSnapshots(std::vector<std::vector<Buffer>> snapshots);
   // On the loop, and once.
-  void AcceptPlan(const proto::ingest::Assignment& assignment, const InputFacts& facts);
-  // The sources whose rows this worker sends.
-  const std::vector<uint32_t>& GetServedSources() const { return served_sources_; }
+  void AcceptPlan(const CachePlan& plan, const InputFacts& facts);
   // On the loop, for each assignment.
   void AddLostSources(const proto::ingest::Assignment& assignment);
   const CachePlan& GetPlan() const { return plan_; }
 
-  // Sends the rows of this worker's sources. Returns the totals of the partitions whose first
-  // source is among them.
-  Totals SendSources(const std::function<void()>& before_send, const Outbox& outbox);
+  // Sends the rows that `snapshot` has of `source`. Returns the totals of the partitions whose
+  // first source that is. After a replacement it may run during later rounds.
+  Totals SendSource(uint32_t source, const Snapshot& snapshot,
+                    const std::function<void()>& before_send, const Outbox& outbox);
 
   // `bundles` are all that passed IsSnapshotBundle. `totals` are those of all reading.
   SnapshotsBySource TakeSources(std::vector<Buffer> bundles, const Totals& totals);
@@ -41,7 +42,7 @@ class PartitionCache {
   // These are thread-safe, and build the next snapshot. Once it is dropped, they keep nothing.
   bool IsKeepingSnapshot();
   void KeepBlocks(std::vector<Buffer> blocks);
-  void KeepDictionary(Snapshot without_blocks);
+  void KeepDictionary(Snapshot without_blocks);  // It follows the blocks.
   void DropSnapshot();
 
   // Sets the counts of partitions, and the snapshot if it fits beside the replicas until it is
@@ -50,17 +51,14 @@ class PartitionCache {
 
  private:
   RoundContext& context_;
-  CacheOffer offer_;
-  std::vector<Snapshot> offered_;  // Like those of offer_.
-  std::vector<uint32_t> served_sources_;
   std::set<uint32_t> lost_sources_;
   CachePlan plan_;
   PairRules rules_;
   Grid grid_;
-  SnapshotsBySource own_parts_;
-  std::vector<int> counted_partitions_;  // Those of InputOptions::inputs that have rows.
-  std::mutex next_mutex_;
-  std::optional<Snapshot> next_;
+  std::vector<uint32_t> counted_partitions_;  // Those of InputOptions::inputs that have rows.
+  std::mutex mutex_;                          // Guards the following.
+  std::optional<SnapshotsBySource> own_parts_ = SnapshotsBySource();  // Until TakeSources.
+  std::optional<std::vector<Buffer>> next_buffers_;
 };
 
 // Returns the totals of splits of the partition `index`, with their facts for the next snapshot.

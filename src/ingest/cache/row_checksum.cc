@@ -10,8 +10,6 @@
 namespace dsgd::shuffle {
 namespace {
 
-uint64_t HashPartitionKey(std::string_view key) { return HashBytes(key.data(), key.size()); }
-
 uint32_t ComputeUserFactor(uint64_t hash) { return static_cast<uint32_t>(hash) | 1; }
 
 uint32_t ComputeItemFactor(uint32_t hash_prefix, uint32_t is_held_out) {

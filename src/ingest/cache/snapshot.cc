@@ -135,10 +135,9 @@ Snapshot Snapshot::Decode(std::vector<Buffer> buffers) {
   return snapshot;
 }
 
-std::vector<Buffer> Snapshot::Encode() const {
-  SnapshotHeader counted_header = header;
-  counted_header.set_item_chunk_count(item_chunks.size());
-  std::vector<Buffer> buffers = {Buffer::CopyFrom(counted_header.SerializeAsString()), used_items};
+std::vector<Buffer> Snapshot::Encode() && {
+  header.set_item_chunk_count(item_chunks.size());
+  std::vector<Buffer> buffers = {Buffer::CopyFrom(header.SerializeAsString()), used_items};
   buffers.insert(buffers.end(), item_chunks.begin(), item_chunks.end());
   buffers.insert(buffers.end(), blocks.begin(), blocks.end());
   return buffers;

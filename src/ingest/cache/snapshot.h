@@ -30,7 +30,7 @@ inline constexpr std::string_view kSnapshotSubject = "a snapshot of partitions";
 
 struct Snapshot {
   static Snapshot Decode(std::vector<Buffer> buffers);
-  std::vector<Buffer> Encode() const;
+  std::vector<Buffer> Encode() &&;
   ItemSet DecodeUsedItems() const;
 
   SnapshotHeader header;

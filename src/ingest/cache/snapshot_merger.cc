@@ -225,13 +225,11 @@ SnapshotMerger::SnapshotMerger(PartitionCache& cache, SnapshotsBySource snapshot
 }
 
 void SnapshotMerger::AddSource(uint32_t index, const CachePlan& plan, Snapshot& snapshot) {
-  Source& source = sources_.emplace_back(Source{
-      HashRange::Parse(plan.sources(static_cast<int>(index)).users()), RowFormat(snapshot.header)});
+  Source& source =
+      sources_.emplace_back(Source{GetSourceUsers(plan, index), RowFormat(snapshot.header)});
   std::map<std::string_view, uint16_t> planned_indices;
-  for (int partition = 0; partition < plan.partitions_size(); ++partition) {
-    if (std::ranges::binary_search(plan.partitions(partition).sources(), index))
-      planned_indices[plan.partitions(partition).key()] = partition;
-  }
+  for (const uint32_t partition : GetSourcePartitions(plan, index))
+    planned_indices[plan.partitions(static_cast<int>(partition)).key()] = partition;
   const HashRange own_users = source.users.Intersect(
       HashRange::OfStripes(layout_.first_stripe, layout_.stripe_count, layout_.grid.size));
   for (const SnapshotHeader::Partition& partition : snapshot.header.partitions()) {

@@ -55,23 +55,21 @@ void SendPart(Snapshot part, Executor& executor,
 }  // namespace
 
 std::optional<Snapshot> SendSnapshotParts(const Snapshot& snapshot, const CachePlan& plan,
-                                          uint32_t source, const Grid& grid, Executor& executor,
+                                          uint32_t source, const Grid& grid, uint32_t own_worker,
+                                          Executor& executor,
                                           const std::function<void()>& before_send,
                                           const Outbox& outbox) {
   std::optional<Snapshot> own_part;
   std::vector<std::pair<uint32_t, Snapshot>> sent_parts;  // With their workers.
-  const CachePlan::Source& planned = plan.sources(static_cast<int>(source));
   for (uint32_t worker = 0; worker < grid.segment_count; ++worker) {
     const HashRange users =
-        HashRange::Parse(planned.users())
-            .Intersect(HashRange::OfStripes(grid.GetFirstStripe(worker),
-                                            grid.GetStripeCount(worker), grid.size));
+        GetSourceUsers(plan, source).Intersect(HashRange::OfWorker(grid, worker));
     if (users.IsEmpty()) continue;
     Snapshot part = snapshot;
     std::erase_if(part.blocks, [&](const Buffer& block) {
       return GetBlockUsers(block).Intersect(users).IsEmpty();
     });
-    if (worker == planned.worker()) {
+    if (worker == own_worker) {
       own_part = std::move(part);
     } else {
       sent_parts.emplace_back(worker, std::move(part));

@@ -18,9 +18,10 @@ namespace dsgd::shuffle {
 using SnapshotsBySource = std::map<uint32_t, Snapshot>;
 
 // Sends other workers the blocks that they need of `source`, with the items of those blocks.
-// Returns the part that stays on the source's worker. It calls `before_send` between bundles.
+// Returns the part that stays on `own_worker`. It calls `before_send` between bundles.
 std::optional<Snapshot> SendSnapshotParts(const Snapshot& snapshot, const CachePlan& plan,
-                                          uint32_t source, const Grid& grid, Executor& executor,
+                                          uint32_t source, const Grid& grid, uint32_t own_worker,
+                                          Executor& executor,
                                           const std::function<void()>& before_send,
                                           const Outbox& outbox);
 

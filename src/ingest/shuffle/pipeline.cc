@@ -75,6 +75,12 @@ void Pipeline::RunRound(size_t round, RoundInput input, const Outbox& outbox) {
   context_.CheckVersionShuffleMemory(std::get<SampledSegment>(result_).facts, GetMaxSampledHash());
 }
 
+bool Pipeline::HoldsCachedRows(size_t round) const {
+  const auto merge_round = std::ranges::find(rounds_, &Pipeline::GroupReceivedRatings, &Round::run);
+  return !cache_.GetPlan().partitions().empty() &&
+         std::cmp_less_equal(round, merge_round - rounds_.begin());
+}
+
 void Pipeline::AcceptAssignment(const Assignment& assignment) {
   auto& received = std::get<ReceivedRatings>(result_);
   InputFacts& facts = received.facts;
@@ -98,10 +104,7 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
     facts.pair_rules.half_life = assignment.half_life();
   }
   facts.pair_rules.validation_after = assignment.validation_after();
-  cache_.AcceptPlan(assignment, facts);
-  records_many_rows_ = !cache_.GetPlan().partitions().empty() &&
-                       assignment.estimated_training_rows() >
-                           context_.spec.memory_limit_bytes / 8 / kRecordedRowBytes;
+  cache_.AcceptPlan(assignment.cache_plan(), facts);
   inbox_ = CreateInbox();
   sender_.emplace(context_.spec, facts.layout.grid, facts.pair_rules, cache_.GetPlan(),
                   context_.spec.worker_count == 1 ? &inbox_->receiver->GetStore() : nullptr,
@@ -134,8 +137,12 @@ void Pipeline::ReadSplit(const Assignment::Split& split, const NetworkWaiter& wa
   AddReadTotals(sender_->ReadSplit(split, CreateBatchCallback(wait_for_network), outbox));
 }
 
-void Pipeline::SendCachedRows(const NetworkWaiter& wait_for_network, const Outbox& outbox) {
-  AddReadTotals(cache_.SendSources(CreateBatchCallback(wait_for_network), outbox));
+void Pipeline::SendCachedRows(std::vector<Buffer> snapshot, std::span<const uint32_t> sources,
+                              const NetworkWaiter& wait_for_network, const Outbox& outbox) {
+  const Snapshot decoded = Snapshot::Decode(std::move(snapshot));
+  for (const uint32_t source : sources)
+    AddReadTotals(
+        cache_.SendSource(source, decoded, CreateBatchCallback(wait_for_network), outbox));
 }
 
 void Pipeline::AddReadTotals(const Totals& totals) {

@@ -32,9 +32,12 @@ class Pipeline {
 
   const IngestSpec& GetSpec() const { return context_.spec; }
   uint64_t GetSpareByteCount() const { return context_.GetSpareByteCount(); }
-  // Whether the recorded rows could fill an eighth of the memory limit, if all came to one worker.
-  bool RecordsManyRows() const { return records_many_rows_; }
   void ReadExcludedUsers() { context_.GetExcludedUsers(); }  // In any task.
+  CacheOffer OfferSnapshots(std::span<const StoredSnapshot> snapshots) {
+    return CreateCacheOffer(snapshots, context_);
+  }
+  // Whether cached or recorded rows take memory in `round` that no memory pressure releases.
+  bool HoldsCachedRows(size_t round) const;
   PartitionCache& GetCache() { return cache_; }
   std::span<const Round> GetRounds() const { return rounds_; }
 
@@ -47,7 +50,8 @@ class Pipeline {
   // returns the encoded totals of all splits so far. More may follow.
   void ReadSplit(const Assignment::Split& split, const NetworkWaiter& wait_for_network,
                  const Outbox& outbox);
-  void SendCachedRows(const NetworkWaiter& wait_for_network, const Outbox& outbox);
+  void SendCachedRows(std::vector<Buffer> snapshot, std::span<const uint32_t> sources,
+                      const NetworkWaiter& wait_for_network, const Outbox& outbox);
   Buffer FinishReading(const NetworkWaiter& wait_for_network, const Outbox& outbox);
 
   // The receiving side of kReadRound, after AcceptAssignment. All but MergeQueuedRatings run on the
@@ -95,7 +99,6 @@ class Pipeline {
 
   RoundContext context_;
   PartitionCache cache_{context_};
-  bool records_many_rows_ = false;
   std::vector<Round> rounds_;
   std::optional<RatingSender> sender_;
   std::shared_ptr<Inbox> inbox_;

@@ -271,13 +271,12 @@ proto::ingest::Totals RatingSender::RecordSplit(const proto::ingest::Assignment:
           (!split.has_lost_source() || std::cmp_less(split.lost_source(), plan_.sources_size())),
       kIngestSubject, "partition of a split");
   const CachePlan::Partition& partition = plan_.partitions(static_cast<int>(split.partition()));
-  const bool is_cached = !partition.sources().empty();
+  const bool is_cached = partition.has_first_source();
   const bool sets_totals =
-      !is_cached || (split.has_lost_source() && split.lost_source() == partition.sources(0));
+      !is_cached || (split.has_lost_source() && split.lost_source() == partition.first_source());
   const HashRanges users = split.has_lost_source()
-                               ? HashRanges{HashRange::Parse(
-                                     plan_.sources(static_cast<int>(split.lost_source())).users())}
-                               : ListUncachedUsers(plan_, partition);
+                               ? HashRanges{GetSourceUsers(plan_, split.lost_source())}
+                               : ListUncachedUsers(plan_, split.partition());
   const uint64_t hash_key = GetHashKeys(spec_.options.seed).user;
   SplitReader reader(*this, before_batch, outbox);
   FactCollector facts(rules_, split.is_validation(), /*is_recorded=*/true);

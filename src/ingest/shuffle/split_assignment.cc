@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "ingest/shuffle/byte_stream.h"
+#include "ingest/shuffle/round_context.h"
 
 namespace dsgd::shuffle {
 namespace {
@@ -17,6 +18,10 @@ constexpr uint32_t kListingCopyCount = 2;
 std::set<uint32_t> CreateIndexSet(uint32_t count) {
   const auto indices = std::views::iota(0U, count);
   return {indices.begin(), indices.end()};
+}
+
+Buffer EncodeAssignment(const Assignment& assignment) {
+  return Buffer::CopyFrom(assignment.SerializeAsString());
 }
 
 void CheckFingerprint(const std::string& fingerprint, const std::string& expected_fingerprint) {
@@ -80,18 +85,20 @@ SplitDispatcher::SplitDispatcher(const IngestSpec& spec, uint32_t thread_count)
     : SplitDispatcher(spec, thread_count, {}) {
   common_ = CreateListing(spec, partitions_);
   splits_.Swap(common_.mutable_all_splits());
+  if (spec.cache && partitions_.empty())
+    plan_->set_miss_reason("the input has no files with versions, as on a network mount");
   if (!partitions_.empty()) plan_.reset();
 }
 
 SplitDispatcher::SplitDispatcher(const IngestSpec& spec, uint32_t thread_count, Assignment listing)
     : speeds_(spec.worker_speeds),
       thread_count_(thread_count),
-      memory_limit_bytes_(spec.memory_limit_bytes),
+      spec_(spec),
       common_(std::move(listing)),
       plan_(common_.cache_plan()) {
   splits_.Swap(common_.mutable_all_splits());
   common_.clear_cache_plan();
-  ValidateCachePlan(*plan_, spec.worker_count);
+  ValidateCachePlan(*plan_);
   speeds_.resize(spec.worker_count);
 }
 
@@ -102,7 +109,7 @@ SplitDispatcher::Replies SplitDispatcher::DispatchSplits(std::span<const uint32_
     is_dealt_ = is_finished_ = false;
     held_splits_.clear();
     served_sources_.clear();
-    offers_.clear();
+    planner_ = {};
     unassigned_splits_.clear();
     unreported_workers_ = CreateIndexSet(replacements.empty() && plan_ ? 0 : speeds_.size());
   }
@@ -111,34 +118,35 @@ SplitDispatcher::Replies SplitDispatcher::DispatchSplits(std::span<const uint32_
     if (unreported_workers_.erase(request.worker()) > 0) {
       held_splits_.insert(request.held_splits().begin(), request.held_splits().end());
       served_sources_.insert(request.served_sources().begin(), request.served_sources().end());
-      if (request.has_offer()) offers_[request.worker()] = request.offer();
+      planner_.AddOffer(request.worker(), request.offer());
     } else if (!request.has_offer() && !unassigned_splits_.empty()) {
-      Assignment& reply = replies.emplace_back(request.worker(), common_).second;
+      Assignment reply = common_;
       for (size_t count = std::max<size_t>(request.thread_count(),
                                            unassigned_splits_.size() / (8 * speeds_.size()));
            count > 0 && !unassigned_splits_.empty(); --count) {
         MoveNextSplit(reply);
       }
+      replies.emplace_back(request.worker(), EncodeAssignment(reply));
     }
   }
   if (!unreported_workers_.empty()) return replies;
   if (!std::exchange(is_dealt_, true)) {
     if (!plan_) CreatePlan();
-    FindLostSources();
-    ListUnassignedSplits();
     DealFirstSplits(replies);
   }
   if (unassigned_splits_.empty() && !std::exchange(is_finished_, true)) {
-    for (uint32_t worker = 0; worker < speeds_.size(); ++worker) {
-      replies.emplace_back(worker, common_).second.set_is_last(true);
-    }
+    Assignment last = common_;
+    last.set_is_last(true);
+    const Buffer encoded = EncodeAssignment(last);
+    for (uint32_t worker = 0; worker < speeds_.size(); ++worker)
+      replies.emplace_back(worker, encoded);
   }
   return replies;
 }
 
 // Workers cannot mix the splits of two plans.
 void SplitDispatcher::CreatePlan() {
-  PlannedCache planned = PlanCache(partitions_, offers_, speeds_.size(), memory_limit_bytes_);
+  PlannedCache planned = planner_.PlanCache(partitions_, speeds_.size(), spec_.memory_limit_bytes);
   for (Assignment::Split& split : splits_) {
     if (!split.has_partition()) continue;
     const std::optional<uint32_t> index = planned.indices[split.partition()];
@@ -150,27 +158,33 @@ void SplitDispatcher::CreatePlan() {
 }
 
 // A source stays lost while any worker holds a split for it, since that worker sends those rows.
-void SplitDispatcher::FindLostSources() {
+void SplitDispatcher::AssignSources(std::span<Assignment> assignments) {
   lost_sources_.clear();
   const auto split_count = static_cast<uint32_t>(splits_.size());
   for (const uint32_t index : held_splits_) {
     if (split_count > 0 && index >= split_count) lost_sources_.insert(index / split_count - 1);
   }
+  const Grid grid = Layout::Choose(spec_, common_.estimated_training_rows()).grid;
   for (uint32_t source = 0; std::cmp_less(source, plan_->sources_size()); ++source) {
-    const auto offer = offers_.find(plan_->sources(static_cast<int>(source)).worker());
-    if (!served_sources_.contains(source) &&
-        (offer == offers_.end() || !FindSourceSnapshot(offer->second, *plan_, source)))
+    if (served_sources_.contains(source) || lost_sources_.contains(source)) continue;
+    if (const OfferedSnapshot* snapshot = planner_.FindSnapshot(*plan_, source, grid)) {
+      Assignment::ServedSource& served = *assignments[snapshot->worker].add_served_sources();
+      served.set_source(source);
+      served.set_snapshot(snapshot->index);
+    } else {
       lost_sources_.insert(source);
+    }
   }
 }
 
 void SplitDispatcher::ListUnassignedSplits() {
   std::vector<std::vector<uint32_t>> offsets;  // Of the indices of a split, by partition.
-  for (const CachePlan::Partition& partition : plan_->partitions()) {
-    offsets.emplace_back(ListUncachedUsers(*plan_, partition).empty() ? 0 : 1, 0);
-    for (const uint32_t source : partition.sources()) {
-      if (lost_sources_.contains(source)) offsets.back().push_back((source + 1) * splits_.size());
-    }
+  for (const CachePlan::Partition& partition : plan_->partitions())
+    offsets.emplace_back(partition.is_complete() ? 0 : 1, 0);
+  for (const uint32_t source : lost_sources_) {
+    RequireValid(std::cmp_less(source, plan_->sources_size()), kIngestSubject, "held split");
+    for (const uint32_t partition : GetSourcePartitions(*plan_, source))
+      offsets[partition].push_back((source + 1) * splits_.size());
   }
   const std::vector<uint32_t> whole_split = {0};
   for (const Assignment::Split& split : splits_) {
@@ -184,6 +198,8 @@ void SplitDispatcher::ListUnassignedSplits() {
 
 void SplitDispatcher::DealFirstSplits(Replies& replies) {
   std::vector<Assignment> assignments(speeds_.size(), common_);
+  AssignSources(assignments);
+  ListUnassignedSplits();
   using Load = std::pair<double, uint32_t>;  // Rows per speed, and worker.
   std::priority_queue<Load, std::vector<Load>, std::greater<>> loads;
   for (uint32_t worker = 0; worker < speeds_.size(); ++worker) loads.emplace(0, worker);
@@ -196,12 +212,16 @@ void SplitDispatcher::DealFirstSplits(Replies& replies) {
     loads.emplace(load + static_cast<double>(row_count + 1) / std::max(1U, speeds_[worker]),
                   worker);
   }
+  Assignment first = common_;
+  *first.mutable_cache_plan() = *plan_;
+  first.mutable_lost_sources()->Assign(lost_sources_.begin(), lost_sources_.end());
+  const Buffer without_listing = EncodeAssignment(first);
+  *first.mutable_all_splits() = splits_;
+  const Buffer with_listing = EncodeAssignment(first);
   for (uint32_t worker = 0; worker < speeds_.size(); ++worker) {
-    *assignments[worker].mutable_cache_plan() = *plan_;
-    assignments[worker].mutable_lost_sources()->Assign(lost_sources_.begin(), lost_sources_.end());
-    if (worker > 0 && worker <= kListingCopyCount)
-      *assignments[worker].mutable_all_splits() = splits_;
-    replies.emplace_back(worker, std::move(assignments[worker]));
+    replies.emplace_back(
+        worker, worker > 0 && worker <= kListingCopyCount ? with_listing : without_listing);
+    replies.emplace_back(worker, EncodeAssignment(assignments[worker]));
   }
 }
 

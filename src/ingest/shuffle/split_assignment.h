@@ -2,14 +2,13 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <set>
 #include <span>
 #include <utility>
 #include <vector>
 
-#include "ingest/cache/cache_plan.h"
+#include "ingest/cache/cache_planner.h"
 #include "ingest/ingest.h"
 #include "ingest/shuffle/shuffle.pb.h"
 
@@ -23,11 +22,12 @@ using proto::ingest::SplitRequest;
 // one generation to the next: the workers report the splits that they hold.
 //
 // With a cache, it first waits for the workers' offers, and leaves out the splits that those cover.
-// A source is lost if its worker is replaced by one without its rows. Split i of the partitions of
-// the lost source s is read for its users, under the index i + (s + 1) * split count.
+// Each source goes to a worker that has its rows, and is lost if none has. Split i of the
+// partitions of the lost source s is read for its users, under the index i + (s + 1) * split count.
 class SplitDispatcher {
  public:
-  using Replies = std::vector<std::pair<uint32_t, Assignment>>;  // With their workers.
+  // Encoded Assignments with their workers. Equal ones share a buffer.
+  using Replies = std::vector<std::pair<uint32_t, Buffer>>;
 
   // Lists the input. Throws kInvalidInput if the fingerprint is not spec.expected_fingerprint.
   SplitDispatcher(const IngestSpec& spec, uint32_t thread_count);
@@ -41,17 +41,17 @@ class SplitDispatcher {
 
  private:
   void CreatePlan();
-  void FindLostSources();
+  void AssignSources(std::span<Assignment> assignments);
   void ListUnassignedSplits();
   void DealFirstSplits(Replies& replies);
   void MoveNextSplit(Assignment& assignment);
 
   std::vector<uint32_t> speeds_;  // By worker.
   uint32_t thread_count_;
-  uint64_t memory_limit_bytes_;
+  IngestSpec spec_;
   Assignment common_;                        // Without splits and the plan.
   std::vector<ListedPartition> partitions_;  // Empty without a cache.
-  std::map<uint32_t, CacheOffer> offers_;
+  CachePlanner planner_;
   std::optional<CachePlan> plan_;  // Until it is set, the splits refer to partitions_.
   google::protobuf::RepeatedPtrField<Assignment::Split> splits_;
 

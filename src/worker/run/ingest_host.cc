@@ -18,8 +18,6 @@ namespace {
 // The bundles that a slot retains for replacements may take this part of the memory limit. They are
 // released before the rows of training are allocated (journal/design/recovery.md).
 constexpr uint64_t kRetainedMemoryDivisor = 8;
-// The same for the snapshot that a slot loads. It is released while the pairs are merged.
-constexpr uint64_t kSnapshotMemoryDivisor = 3;
 
 // The keys of the partitions cover the input and its options. This one covers the encoding, and
 // what ingest adds to a recorded row: the hash of its user, and whether its pair is held out.
@@ -27,10 +25,23 @@ SnapshotLabel CreateSnapshotLabel(const IngestHostContext& context) {
   SnapshotLabel label;
   label.set_key(fmt::format("{} {} {}", shuffle::kSnapshotFormatVersion, context.options.seed,
                             context.options.validation_fraction));
-  const auto input = ParseJsonText(context.definition.input_json()).get<InputOptions>();
-  label.set_inputs_digest(Digest::Compute(Json(input.inputs).dump()).ToHex());
   label.set_model(context.definition.model());
   return label;
+}
+
+// Returns the worker on which `slot` has started, where the next job probably starts it too, and
+// the next worker on another host, if possible.
+std::vector<Address> ListSnapshotHolders(const Placement& placement, uint32_t slot) {
+  const auto slot_count = static_cast<uint32_t>(ListSlotHosts(placement).size());
+  const proto::job::Node& first = GetNode(placement, slot);
+  if (slot_count == 1) return {first.address()};
+  const auto get_node = [&](uint32_t distance) -> const proto::job::Node& {
+    return GetNode(placement, (slot + distance) % slot_count);
+  };
+  const uint32_t distance = std::ranges::min(
+      std::views::iota(1U, slot_count), {},
+      [&](uint32_t candidate) { return get_node(candidate).host_id() == first.host_id(); });
+  return {first.address(), get_node(distance).address()};
 }
 
 // Returns the initial shards, followed by the previous model's unless they are the same, and
@@ -103,6 +114,11 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
   const auto previous_count = static_cast<uint32_t>(definition.previous_shards_size());
   const auto alignment_count = static_cast<uint32_t>(definition.alignment_shards_size());
   const auto input = ParseJsonText(definition.input_json()).get<InputOptions>();
+  std::optional<CacheSpec> cache;
+  if (!definition.omits_cache()) {
+    cache = {context_.worker.segments.GetLimitBytes(), TimeWindow::FromOptions(input),
+             ParseHalfLife(input)};
+  }
   return {.options = context_.options,
           .source = context_.open_input(),
           .max_skipped_rows = input.max_skipped_rows,
@@ -128,11 +144,7 @@ IngestSpec IngestHost::CreateSpec(uint32_t index) const {
           .resumes_checkpoint = definition.restore().resumes_checkpoint(),
           .alignment_shard_count = alignment_count,
           .fetched_versions = {definition.fetched_sent_bytes(), definition.fetched_task_bytes()},
-          .cache = CacheSpec{context_.worker.segments.GetLimitBytes(),
-                             TimeWindow::FromOptions(input), ParseHalfLife(input),
-                             context_.worker.segments.GetRecordingPolicy().DecideToDecline(
-                                 definition.job_id(), definition.model(),
-                                 definition.reuses_partitions(), context_.worker.loop.GetTime())},
+          .cache = cache,
           .keeps_trained_pairs = true};
 }
 
@@ -154,26 +166,14 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
         },
         &context_.executor);
   };
-  callbacks.load_snapshots = std::bind_front(&IngestHost::LoadSnapshots, this,
-                                             context_.definition.reuses_partitions()
-                                                 ? spec.memory_limit_bytes / kSnapshotMemoryDivisor
-                                                 : 0);
-  // The snapshots of a worker serve only its first slot.
-  if (slots_.size() > 1) callbacks.load_snapshots = [](const auto& on_loaded) { on_loaded({}); };
-  callbacks.on_recording_failed = [this] {
-    context_.worker.segments.GetRecordingPolicy().RecordFailure(context_.definition.job_id());
-    context_.on_failed(
-        Error(ErrorCode::kConflict,
-              "the rows for the cache of partitions do not fit into memory, so ingest "
-              "starts again without it"));
-  };
+  callbacks.list_snapshots = std::bind_front(&IngestHost::ListSnapshots, this, index);
+  // A slot that shares its worker has only a part of the memory, unlike those of the next attempt.
+  if (assigned_count_ == 1) callbacks.on_cache_overflow = context_.on_cache_overflow;
   callbacks.on_finished = [this, &slot](IngestResult result) {
     slot.heap_reservation.reset();
     slot.shard_fetches.clear();
     slot.pending_shards.clear();
     merge_reservation_.reset();
-    context_.worker.segments.GetRecordingPolicy().RecordSuccess(
-        context_.definition.job_id(), context_.definition.model(), context_.worker.loop.GetTime());
     if (result.segment) {
       slot.page_reservation = ReserveReplicaPages(
           *result.segment, GetRowBytes(context_.options), context_.definition.replica_count(),
@@ -195,18 +195,49 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
                                          std::move(callbacks));
 }
 
-void IngestHost::LoadSnapshots(uint64_t max_bytes,
-                               const SegmentStore::SnapshotCallback& on_loaded) {
-  context_.worker.segments.LoadSnapshots(
-      CreateSnapshotLabel(context_), max_bytes,
-      scope_.Bind([this, on_loaded](std::vector<std::vector<Buffer>> snapshots) {
-        snapshot_bytes_ = 0;
-        for (const auto& buffers : snapshots) snapshot_bytes_ += shuffle::CountBytes(buffers);
+void IngestHost::ListSnapshots(uint32_t index,
+                               const std::function<void(std::vector<StoredSnapshot>)>& on_listed) {
+  const auto convert = [=, this](const std::vector<SegmentStore::ListedSnapshot>& listing) {
+    std::vector<StoredSnapshot> snapshots;
+    for (const SegmentStore::ListedSnapshot& listed : listing) {
+      if (unreadable_snapshots_.contains(listed.name)) continue;
+      if (listed.is_of_model == listing.front().is_of_model) {
+        snapshot_bytes_ = std::max(snapshot_bytes_, listed.byte_count);
+        cached_slots_.insert(listed.slot);
+      }
+      snapshots.push_back({listed.header, listed.byte_count, listed.is_copy,
+                           std::bind_front(&IngestHost::LoadSnapshot, this, index, listed.name,
+                                           listed.byte_count)});
+    }
+    on_listed(std::move(snapshots));
+    if (!listing.empty()) context_.on_state_changed();
+  };
+  // No snapshot has the empty key.
+  context_.worker.segments.ListSnapshots(
+      context_.definition.reuses_partitions() ? CreateSnapshotLabel(context_) : SnapshotLabel(),
+      slots_.at(index).scope.Bind(convert));
+}
+
+// A slot whose snapshot is unreadable ends, so the coordinator starts it again as a replacement.
+void IngestHost::LoadSnapshot(uint32_t index, const std::string& name, uint64_t byte_count,
+                              const SegmentStore::BufferCallback& on_loaded) {
+  Slot& slot = slots_.at(index);
+  slot.is_loading_snapshot = true;
+  context_.worker.segments.LoadSnapshot(
+      name, slot.scope.Bind([=, this, &slot](std::vector<Buffer> buffers) {
+        slot.is_loading_snapshot = false;
+        if (buffers.empty()) {
+          unreadable_snapshots_.insert(name);
+          slots_.erase(index);
+          return context_.on_state_changed();
+        }
         // Merging needs at least this many further bytes, and reading leaves threads idle.
-        merge_reservation_ = ReservePages(
-            snapshot_bytes_, context_.worker.link.GetIdentity().memory_limit_bytes / 2,
-            (context_.executor.GetThreadCount() + 1) / 2, context_.worker.copy_executor);
-        on_loaded(std::move(snapshots));
+        if (!slot.result && !merge_reservation_) {
+          merge_reservation_ = ReservePages(
+              byte_count, context_.worker.link.GetIdentity().memory_limit_bytes / 2,
+              (context_.executor.GetThreadCount() + 1) / 2, context_.worker.copy_executor);
+        }
+        on_loaded(std::move(buffers));
       }));
 }
 
@@ -218,7 +249,9 @@ void IngestHost::SetDatasetId(std::string dataset_id) {
 void IngestHost::StoreSnapshots() {
   for (auto& [index, slot] : slots_) {
     if (dataset_id_.empty() || !slot.result || slot.result->snapshot.empty()) continue;
-    context_.worker.segments.StoreSnapshot(dataset_id_, index, CreateSnapshotLabel(context_),
+    SnapshotLabel label = CreateSnapshotLabel(context_);
+    for (const Address& holder : ListSnapshotHolders(*placement_, index)) label.add_holders(holder);
+    context_.worker.segments.StoreSnapshot(dataset_id_, index, label,
                                            std::exchange(slot.result->snapshot, {}));
   }
 }
@@ -260,9 +293,15 @@ bool IngestHost::IsFetching() const {
       slots_, [](const auto& entry) { return !entry.second.pending_shards.empty(); });
 }
 
+bool IngestHost::IsLoadingSnapshot() const {
+  return std::ranges::any_of(slots_,
+                             [](const auto& entry) { return entry.second.is_loading_snapshot; });
+}
+
 void IngestHost::DescribeState(proto::job::WorkerStatus& status) const {
   using Status = proto::job::WorkerStatus;
   status.set_snapshot_bytes(snapshot_bytes_);
+  status.mutable_cached_slots()->Assign(cached_slots_.begin(), cached_slots_.end());
   if (is_abandoned_) return status.set_ingest_state(Status::ABANDONED);
   if (slots_.empty() || slots_.size() < assigned_count_) return;
   if (!std::ranges::all_of(slots_,
@@ -277,6 +316,7 @@ void IngestHost::DescribeState(proto::job::WorkerStatus& status) const {
   if (!placement_->segments().empty()) return;
   status.set_summary_json(Json(result.summary).dump());
   status.set_fingerprint(result.fingerprint);
+  status.set_cache_miss_reason(result.cache_miss_reason);
 }
 
 }  // namespace dsgd

@@ -29,6 +29,7 @@ struct IngestHostContext {
   std::function<std::shared_ptr<const InputSource>()> open_input;
   std::function<void()> on_state_changed;  // A slot has finished, or ingest is abandoned.
   std::function<void(const Error&)> on_failed;
+  std::function<void()> on_cache_overflow;  // As in IngestCallbacks.
 };
 
 class IngestHost {
@@ -49,6 +50,7 @@ class IngestHost {
   std::vector<std::shared_ptr<SegmentData>> ListSegments() const;
   void DescribeState(proto::job::WorkerStatus& status) const;
   bool IsFetching() const;
+  bool IsLoadingSnapshot() const;
 
  private:
   struct Slot {
@@ -59,11 +61,16 @@ class IngestHost {
     ReleaseHandle page_reservation;
     std::map<uint32_t, ReleaseHandle> shard_fetches;
     std::set<uint32_t> pending_shards;
+    bool is_loading_snapshot = false;
+    CallbackScope scope;
   };
 
   IngestSpec CreateSpec(uint32_t index) const;
   void StartSlot(uint32_t index, const std::vector<uint32_t>& replacements);
-  void LoadSnapshots(uint64_t max_bytes, const SegmentStore::SnapshotCallback& on_loaded);
+  void ListSnapshots(uint32_t index,
+                     const std::function<void(std::vector<StoredSnapshot>)>& on_listed);
+  void LoadSnapshot(uint32_t index, const std::string& name, uint64_t byte_count,
+                    const SegmentStore::BufferCallback& on_loaded);
   void StoreSnapshots();
   void DisconnectFormerHosts(uint64_t previous_generation);
   void Send(uint32_t sender, uint32_t receiver, Packet packet, std::function<void()> on_delivered);
@@ -75,8 +82,9 @@ class IngestHost {
   std::vector<SlotHost> hosts_;
   std::map<uint32_t, Slot> slots_;
   size_t assigned_count_ = 0;    // The slots that the placement gives to this worker.
-  uint64_t snapshot_bytes_ = 0;  // Of those that the last slot has loaded.
-  CallbackScope scope_;
+  uint64_t snapshot_bytes_ = 0;  // These two are as in WorkerStatus.
+  std::set<uint32_t> cached_slots_;
+  std::set<std::string> unreadable_snapshots_;  // They are not offered again.
   bool is_abandoned_ = false;
   std::set<Address> peers_;
   std::vector<PeerBatch> early_batches_;  // Of later generations.

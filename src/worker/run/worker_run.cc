@@ -89,16 +89,20 @@ void WorkerRun::CreateIngestHost() {
     if (host_) host_->AddIngestedSegments(ingest_->ListSegments());
     SendStatus();
   };
-  ingest_.emplace(
-      IngestHostContext{.worker = context_,
-                        .executor = executor_,
-                        .network = network_,
-                        .run = id_,
-                        .definition = definition_,
-                        .options = options_,
-                        .open_input = [this] { return restorer_->OpenInput(); },
-                        .on_state_changed = on_state_changed,
-                        .on_failed = [this](const Error& error) { FailIngest(error); }});
+  const auto on_cache_overflow = [this] {
+    slot_failure_.emplace().set_cache_overflow(true);
+    ResendReports();
+  };
+  ingest_.emplace(IngestHostContext{.worker = context_,
+                                    .executor = executor_,
+                                    .network = network_,
+                                    .run = id_,
+                                    .definition = definition_,
+                                    .options = options_,
+                                    .open_input = [this] { return restorer_->OpenInput(); },
+                                    .on_state_changed = on_state_changed,
+                                    .on_failed = [this](const Error& error) { FailIngest(error); },
+                                    .on_cache_overflow = on_cache_overflow});
 }
 
 void WorkerRun::ReceiveCommand(const proto::job::Command& command, const Buffer& body) {
@@ -275,6 +279,7 @@ proto::job::WorkerStatus::Activity WorkerRun::MeasureActivity(
   const bool has_used_cpu =
       std::exchange(cpu_seconds_, status.cpu_seconds()) < status.cpu_seconds();
   if (has_finished_task || (has_tasks && has_used_cpu) || is_reading_ || restorer_->IsLoading() ||
+      (ingest_ && ingest_->IsLoadingSnapshot()) ||
       std::ranges::any_of(status.links(), [](const auto& link) { return link.sent_bytes() > 0; })) {
     return Status::PROGRESSING;
   }

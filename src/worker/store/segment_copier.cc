@@ -13,17 +13,21 @@ using proto::store::SegmentPartTransfer;
 constexpr Duration kCopyPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kInventoryInterval = std::chrono::milliseconds(500);
 constexpr Duration kCopyStallTimeout = std::chrono::seconds(20);
+constexpr Duration kSnapshotOfferInterval = std::chrono::seconds(2);
+// A worker without the space learns that only from the first part.
+constexpr Duration kSnapshotRetryDelay = std::chrono::seconds(20);
 
 }  // namespace
 
 SegmentCopier::SegmentCopier(EventLoop& loop, Network& network, CoordinatorLink& link,
-                             SegmentStore& store)
-    : loop_(loop), network_(network), link_(link), store_(store) {
+                             SegmentStore& store, std::function<bool()> has_job)
+    : loop_(loop), network_(network), link_(link), store_(store), has_job_(std::move(has_job)) {
   link_.SetHandler(Topic::kSegments, {[this] { StartSession(); },
                                       [this](const Packet& packet) { ReceiveOrder(packet); }});
   network_.SetReceiver(
       Channel::kStoredSegments,
       [this](const Address& sender, const Packet& packet) { ReceiveTransfer(sender, packet); });
+  loop_.PostAfter(kSnapshotOfferInterval, scope_.Bind([this] { OfferSnapshots(); }));
 }
 
 SegmentCopier::~SegmentCopier() {
@@ -32,7 +36,7 @@ SegmentCopier::~SegmentCopier() {
 }
 
 void SegmentCopier::StartSession() {
-  EndCopy();
+  if (copy_ && !copy_->is_snapshot) EndCopy();
   inventory_.Clear();
   reported_inventory_.clear();
 }
@@ -54,6 +58,7 @@ void SegmentCopier::ReceiveOrder(const Packet& packet) {
 
 void SegmentCopier::ReceiveTransfer(const Address& sender, const Packet& packet) {
   auto transfer = ParseProto<SegmentPartTransfer>(packet.header);
+  if (transfer.has_offered_snapshot()) return ReceiveOffer(sender, transfer.offered_snapshot());
   const std::string name =
       GetSegmentName(transfer.segment().dataset_id(), transfer.segment().segment());
   if (!transfer.is_reply()) {
@@ -75,10 +80,47 @@ void SegmentCopier::ReceiveTransfer(const Address& sender, const Packet& packet)
   copy_->requested_part.reset();
   copy_->progress_time = loop_.GetTime();
   if (transfer.part_index() == 0) {
+    transfer.mutable_manifest()->mutable_segment()->set_was_owned(copy_->is_owned);
     store_.StartCopy(transfer.manifest(), packet.attachments[0]);
   } else if (store_.IsCopying(name)) {
     store_.AddCopiedPart(name, packet.attachments[0]);
   }
+}
+
+// The offers repeat, since a holder may return with an empty disk.
+void SegmentCopier::OfferSnapshots() {
+  loop_.PostAfter(kSnapshotOfferInterval, scope_.Bind([this] { OfferSnapshots(); }));
+  DisconnectStalledPeers();
+  if (has_job_()) return;
+  for (SegmentManifest& manifest : store_.ListRetainedSnapshots()) {
+    SegmentPartTransfer offer;
+    *offer.mutable_offered_snapshot() = std::move(manifest);
+    for (const Address& holder : offer.offered_snapshot().snapshot().holders()) {
+      if (holder != link_.GetIdentity().address)
+        network_.Send(holder, Channel::kStoredSegments, {offer.SerializeAsString()});
+    }
+  }
+}
+
+void SegmentCopier::ReceiveOffer(const Address& sender, SegmentManifest manifest) {
+  const auto& holders = manifest.snapshot().holders();
+  const bool is_owned = !holders.empty() && holders[0] == link_.GetIdentity().address;
+  manifest.mutable_segment()->set_was_owned(is_owned);
+  const std::string name = GetSegmentName(manifest.dataset().id(), manifest.segment().segment());
+  std::erase_if(retry_times_,
+                [this](const auto& entry) { return entry.second <= loop_.GetTime(); });
+  if (copy_ || has_job_() || retry_times_.contains(name) || !store_.LacksSnapshot(manifest)) return;
+  copy_ = {.name = name, .is_snapshot = true, .is_owned = is_owned};
+  copy_->order.mutable_segment()->set_dataset_id(manifest.dataset().id());
+  copy_->order.mutable_segment()->set_segment(manifest.segment().segment());
+  copy_->order.set_source_address(sender);
+  RequestPart(0);
+  RunTick();
+}
+
+void SegmentCopier::DisconnectStalledPeers() {
+  for (const Address& peer : network_.ListStalledPeers(Channel::kStoredSegments, kCopyStallTimeout))
+    network_.Disconnect(peer, Channel::kStoredSegments);
 }
 
 void SegmentCopier::RequestPart(int part_index) {
@@ -94,11 +136,16 @@ void SegmentCopier::RequestPart(int part_index) {
 void SegmentCopier::EndCopy() {
   if (!copy_) return;
   store_.CancelCopy(copy_->name);
-  inventory_.set_ended_copy_number(copy_->order.number());
+  if (!copy_->is_snapshot) {
+    inventory_.set_ended_copy_number(copy_->order.number());
+  } else if (!has_job_()) {
+    retry_times_[copy_->name] = loop_.GetTime() + kSnapshotRetryDelay;
+  }
   copy_.reset();
 }
 
 void SegmentCopier::AdvanceCopy() {
+  if (copy_->is_snapshot && has_job_()) return EndCopy();
   const uint64_t received_bytes =
       network_.GetPartialPacketSize(copy_->order.source_address(), Channel::kStoredSegments);
   if (std::exchange(copy_->received_bytes, received_bytes) < received_bytes)
@@ -113,8 +160,7 @@ void SegmentCopier::AdvanceCopy() {
 void SegmentCopier::RunTick() {
   tick_scope_.CancelAll();
   if (copy_) AdvanceCopy();
-  for (const Address& peer : network_.ListStalledPeers(Channel::kStoredSegments, kCopyStallTimeout))
-    network_.Disconnect(peer, Channel::kStoredSegments);
+  DisconnectStalledPeers();
   if (store_.IsScanned()) {
     const std::vector<proto::job::SegmentId> segments = store_.ListDurableSuspendedSegments();
     inventory_.mutable_segments()->Assign(segments.begin(), segments.end());

@@ -1,7 +1,10 @@
 // A worker's side of Topic::kSegments. It passes the retained datasets to the store, reports the
 // segments of suspended jobs, and copies one of those at a time on the coordinator's order.
+// Between jobs, it also exchanges snapshots with their other holders.
 #pragma once
 
+#include <functional>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -16,7 +19,8 @@ namespace dsgd {
 // It runs on the event loop. A copy holds one part in memory, since another job is running.
 class SegmentCopier {
  public:
-  SegmentCopier(EventLoop& loop, Network& network, CoordinatorLink& link, SegmentStore& store);
+  SegmentCopier(EventLoop& loop, Network& network, CoordinatorLink& link, SegmentStore& store,
+                std::function<bool()> has_job);
   ~SegmentCopier();
 
  private:
@@ -26,11 +30,16 @@ class SegmentCopier {
     TimePoint progress_time;
     std::optional<int> requested_part;  // Until its reply.
     uint64_t received_bytes = 0;        // Of that reply.
+    bool is_snapshot = false;           // No coordinator has ordered it.
+    bool is_owned = false;              // This worker is the snapshot's first holder.
   };
 
   void StartSession();
   void ReceiveOrder(const Packet& packet);
   void ReceiveTransfer(const Address& sender, const Packet& packet);
+  void OfferSnapshots();
+  void ReceiveOffer(const Address& sender, SegmentManifest manifest);
+  void DisconnectStalledPeers();
   void RequestPart(int part_index);
   void EndCopy();
   void AdvanceCopy();
@@ -40,6 +49,8 @@ class SegmentCopier {
   Network& network_;
   CoordinatorLink& link_;
   SegmentStore& store_;
+  const std::function<bool()> has_job_;
+  std::map<std::string, TimePoint> retry_times_;  // By the name of a snapshot.
   proto::job::SegmentInventory inventory_;
   std::string reported_inventory_;
   std::optional<Copy> copy_;

@@ -17,6 +17,8 @@ namespace {
 
 constexpr std::string_view kSegmentSuffix = ".segment";
 constexpr std::string_view kSnapshotSuffix = CacheEvictingDisk::kSnapshotSuffix;
+// A full disk evicts the copy of a snapshot together with the segments.
+constexpr std::string_view kCopySuffix = ".copy";
 constexpr size_t kDigestTextBytes = 32;
 // Smaller buffers are copied into parts of about this size, to save files and syncs.
 constexpr uint64_t kMinPartBytes = 4 << 20;
@@ -50,7 +52,8 @@ std::string GetPartFileName(const std::string& name, int part_index) {
 }
 
 std::string GetManifestFileName(const SegmentManifest& manifest) {
-  return GetName(manifest).append(manifest.has_snapshot() ? kSnapshotSuffix : kSegmentSuffix);
+  if (!manifest.has_snapshot()) return GetName(manifest).append(kSegmentSuffix);
+  return GetName(manifest).append(manifest.segment().was_owned() ? kSnapshotSuffix : kCopySuffix);
 }
 
 void PlanSegmentParts(std::span<const Buffer> buffers, SegmentManifest& manifest) {
@@ -88,7 +91,9 @@ std::vector<SegmentManifest> ScanSegmentFiles(Disk& disk, const std::string& rel
   for (const FileEntry& file : files) unused_names.insert(file.name);
   std::vector<SegmentManifest> manifests;
   for (const FileEntry& file : files) {
-    if (!file.name.ends_with(kSegmentSuffix) && !file.name.ends_with(kSnapshotSuffix)) continue;
+    if (!file.name.ends_with(kSegmentSuffix) && !file.name.ends_with(kSnapshotSuffix) &&
+        !file.name.ends_with(kCopySuffix))
+      continue;
     try {
       SegmentManifest manifest = ReadManifest(disk, file.name);
       std::set<std::string> names = {GetManifestFileName(manifest)};

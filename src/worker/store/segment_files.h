@@ -1,8 +1,8 @@
 // The files of stored segments. These functions block, and throw kCorruption or the disk's error.
 //
-// A segment named NAME has the files NAME.0, NAME.1, ... and the manifest NAME.segment, or
-// NAME.snapshot. Every read verifies a digest, so a torn or damaged file can only make the segment
-// unavailable.
+// A segment named NAME has the files NAME.0, NAME.1, ... and the manifest NAME.segment,
+// NAME.snapshot or NAME.copy. Every read verifies a digest, so a torn or damaged
+// file can only make the segment unavailable.
 #pragma once
 
 #include <cstdint>

@@ -86,6 +86,7 @@ void SegmentStore::StoreSnapshot(const std::string& dataset_id, uint32_t slot,
   SegmentManifest manifest;
   manifest.mutable_dataset()->set_id(dataset_id);
   manifest.mutable_segment()->set_segment(kFirstSnapshotSegment + slot);
+  manifest.mutable_segment()->set_was_owned(true);
   *manifest.mutable_snapshot() = label;
   AddEntry(name, std::move(manifest), std::move(buffers));
 }
@@ -109,7 +110,7 @@ void SegmentStore::LoadSegment(const std::string& dataset_id, uint32_t segment,
   }
   auto data = std::make_shared<std::shared_ptr<SegmentData>>();
   LoadEntry(
-      GetSegmentName(dataset_id, segment),
+      GetSegmentName(dataset_id, segment), /*is_first_part=*/false,
       [data](const std::vector<Buffer>& buffers) {
         *data = std::make_shared<SegmentData>(SegmentData::Decode(buffers));
       },
@@ -118,62 +119,74 @@ void SegmentStore::LoadSegment(const std::string& dataset_id, uint32_t segment,
       });
 }
 
-void SegmentStore::LoadSnapshots(const SnapshotLabel& label, uint64_t max_bytes,
-                                 SnapshotCallback on_loaded) {
+void SegmentStore::ListSnapshots(const SnapshotLabel& label,
+                                 const SnapshotListCallback& on_listed) {
   if (!is_scanned_ && scan_deadline_ > loop_.GetTime()) {
     return loop_.PostAfter(kYieldInterval,
-                           scope_.Bind([=, this] { LoadSnapshots(label, max_bytes, on_loaded); }));
+                           scope_.Bind([=, this] { ListSnapshots(label, on_listed); }));
   }
   ForgetEvictedEntries();
-  const auto rank_entry = [&](const auto& item) {
-    const Entry& entry = *item.second;
-    const SnapshotLabel& other = entry.manifest.snapshot();
-    return std::tuple(entry.IsSnapshot() && other.key() == label.key() &&
-                          entry.byte_count <= max_bytes && entry.overdue_read_count == 0,
-                      other.inputs_digest() == label.inputs_digest(),
-                      other.model() == label.model(), entry.manifest.stored_at_ms());
-  };
-  const auto best = std::ranges::max_element(entries_, {}, rank_entry);
-  std::set<std::string> names;
-  uint64_t byte_count = 0;
-  for (const auto& item : entries_) {
-    const Entry& entry = *item.second;
-    if (!std::get<0>(rank_entry(item)) || byte_count + entry.byte_count > max_bytes ||
-        entry.manifest.dataset().id() != best->second->manifest.dataset().id())
+  const auto snapshots = std::make_shared<std::vector<ListedSnapshot>>();
+  for (const auto& [name, entry] : entries_) {
+    const SegmentManifest& manifest = entry->manifest;
+    if (!entry->IsSnapshot() || manifest.snapshot().key() != label.key() || !entry->IsLoadable())
       continue;
-    byte_count += entry.byte_count;
-    names.insert(item.first);
+    snapshots->push_back({name, manifest.segment().segment() - kFirstSnapshotSegment,
+                          entry->byte_count, entry->IsSnapshotCopy(),
+                          manifest.snapshot().model() == label.model()});
   }
-  DropEntries([&](const Entry& entry) {
-    const SegmentManifest& manifest = entry.manifest;
-    return entry.IsSnapshot() && !entry.buffers.empty() &&
-           !names.contains(GetSegmentName(manifest.dataset().id(), manifest.segment().segment()));
+  std::ranges::stable_sort(*snapshots, std::greater(), [this](const ListedSnapshot& snapshot) {
+    return std::pair(snapshot.is_of_model, entries_.at(snapshot.name)->manifest.stored_at_ms());
   });
-  if (names.empty()) return loop_.Post([on_loaded = std::move(on_loaded)] { on_loaded({}); });
-  const auto snapshots = std::make_shared<std::vector<std::vector<Buffer>>>();
-  const auto pending_count = std::make_shared<size_t>(names.size());
-  for (const std::string& name : names) {
-    const auto result = std::make_shared<std::vector<Buffer>>();
+  const std::string first_id =
+      snapshots->empty() ? "" : entries_.at(snapshots->front().name)->manifest.dataset().id();
+  DropEntries([&](const Entry& entry) {
+    return entry.IsSnapshot() && !entry.IsDurable() && entry.manifest.dataset().id() != first_id;
+  });
+  std::erase_if(*snapshots, [this](const auto& listed) { return !entries_.contains(listed.name); });
+  if (snapshots->empty()) return loop_.Post([on_listed] { on_listed({}); });
+  const auto pending_count = std::make_shared<size_t>(snapshots->size());
+  for (ListedSnapshot& snapshot : *snapshots) {
+    const auto header = std::make_shared<Buffer>();
     LoadEntry(
-        name, [result](std::vector<Buffer> buffers) { *result = std::move(buffers); },
-        [=](bool is_loaded) {
-          if (is_loaded) snapshots->push_back(std::move(*result));
-          if (--*pending_count == 0) on_loaded(std::move(*snapshots));
+        snapshot.name, /*is_first_part=*/true,
+        [header](const std::vector<Buffer>& buffers) { *header = buffers.at(0); },
+        [=, &snapshot](bool is_loaded) {
+          if (is_loaded) snapshot.header = std::move(*header);
+          if (--*pending_count > 0) return;
+          std::erase_if(*snapshots, [](const auto& listed) { return listed.header.empty(); });
+          on_listed(std::move(*snapshots));
         });
   }
 }
 
-void SegmentStore::LoadEntry(const std::string& name, const BufferCallback& decode,
-                             std::function<void(bool)> on_ended) {
+void SegmentStore::LoadSnapshot(const std::string& name, const BufferCallback& on_loaded) {
+  ForgetEvictedEntries();
+  if (!entries_.contains(name) || !entries_.at(name)->IsLoadable())
+    return loop_.Post([on_loaded] { on_loaded({}); });
+  const auto result = std::make_shared<std::vector<Buffer>>();
+  LoadEntry(
+      name, /*is_first_part=*/false,
+      [result](std::vector<Buffer> buffers) { *result = std::move(buffers); },
+      [result, on_loaded](bool is_loaded) {
+        on_loaded(is_loaded ? std::move(*result) : std::vector<Buffer>());
+      });
+}
+
+void SegmentStore::LoadEntry(const std::string& name, bool is_first_part,
+                             const BufferCallback& decode, std::function<void(bool)> on_ended) {
   const EntryPointer entry = entries_.at(name);
-  entry->used_at_ms = loop_.GetUnixMilliseconds();
+  if (!is_first_part) entry->used_at_ms = loop_.GetUnixMilliseconds();
   if (!entry->buffers.empty()) {
     return loop_.Post([decode, on_ended = std::move(on_ended), buffers = entry->buffers] {
       decode(buffers);
       on_ended(true);
     });
   }
-  loading_bytes_ += entry->byte_count;
+  SegmentManifest manifest = entry->manifest;
+  if (is_first_part) manifest.mutable_parts()->DeleteSubrange(1, manifest.parts_size() - 1);
+  const uint64_t byte_count = CountSegmentBytes(manifest);
+  loading_bytes_ += byte_count;
   entry->prefetched_part_count = 0;  // A load empties the page cache.
   // Empty once it has been called.
   const auto pending = std::make_shared<std::function<void(bool)>>(std::move(on_ended));
@@ -189,11 +202,11 @@ void SegmentStore::LoadEntry(const std::string& name, const BufferCallback& deco
   }));
   RunInBackground(
       executor_, loop_,
-      [&cache = disk_.GetCache(), &executor = executor_, manifest = entry->manifest, decode] {
+      [&cache = disk_.GetCache(), &executor = executor_, manifest, decode] {
         decode(ReadSegmentFiles(cache, manifest, executor));
       },
-      scope_.Bind([this, name, entry, pending](const std::optional<Error>& error) {
-        loading_bytes_ -= entry->byte_count;
+      scope_.Bind([this, name, entry, pending, byte_count](const std::optional<Error>& error) {
+        loading_bytes_ -= byte_count;
         if (error) {
           spdlog::warn("cannot load the stored segment {}: {}", name, error->what());
           if (IsCurrent(name, entry)) DropEntry(name);
@@ -214,26 +227,50 @@ void SegmentStore::RetainDatasets(std::set<std::string> dataset_ids,
   Advance();
 }
 
+bool SegmentStore::IsRetained(const SegmentManifest& manifest) const {
+  return retained_ids_ && retained_ids_->contains(manifest.dataset().id());
+}
+
 // The snapshot of a job that fails is deleted, so the previous one stays until the job has ended.
-void SegmentStore::DropReplacedSnapshots() {
-  if (!retained_ids_) return;
-  DropEntries([&](const Entry& entry) {
-    return entry.IsSnapshot() && std::ranges::any_of(entries_, [&](const auto& item) {
-             const SegmentManifest& other = item.second->manifest;
-             return item.second->buffers.empty() && retained_ids_->contains(other.dataset().id()) &&
-                    other.dataset().id() != entry.manifest.dataset().id() &&
-                    other.snapshot().key() == entry.manifest.snapshot().key() &&
-                    other.snapshot().model() == entry.manifest.snapshot().model() &&
-                    other.stored_at_ms() > entry.manifest.stored_at_ms();
-           });
+// A copy has other users, and stays until they have a newer one.
+bool SegmentStore::IsReplaced(const SegmentManifest& snapshot) const {
+  return std::ranges::any_of(entries_, [&](const auto& item) {
+    const SegmentManifest& other = item.second->manifest;
+    return item.second->IsDurable() && item.second->IsSnapshot() && IsRetained(other) &&
+           other.dataset().id() != snapshot.dataset().id() &&
+           other.snapshot().key() == snapshot.snapshot().key() &&
+           other.snapshot().model() == snapshot.snapshot().model() &&
+           other.segment().was_owned() == snapshot.segment().was_owned() &&
+           other.stored_at_ms() > snapshot.stored_at_ms();
   });
+}
+
+void SegmentStore::DropReplacedSnapshots() {
+  DropEntries(
+      [this](const Entry& entry) { return entry.IsSnapshot() && IsReplaced(entry.manifest); });
+}
+
+std::vector<SegmentManifest> SegmentStore::ListRetainedSnapshots() {
+  ForgetEvictedEntries();
+  std::vector<SegmentManifest> manifests;
+  for (const auto& [name, entry] : entries_) {
+    if (entry->IsSnapshot() && entry->IsDurable() && IsRetained(entry->manifest))
+      manifests.emplace_back(entry->manifest).clear_parts();
+  }
+  return manifests;
+}
+
+bool SegmentStore::LacksSnapshot(const SegmentManifest& manifest) const {
+  return options_.limit_bytes > 0 && is_scanned_ && manifest.release() == options_.release &&
+         IsRetained(manifest) && !IsReplaced(manifest) &&
+         !entries_.contains(GetSegmentName(manifest.dataset().id(), manifest.segment().segment()));
 }
 
 std::vector<proto::job::SegmentId> SegmentStore::ListDurableSuspendedSegments() {
   ForgetEvictedEntries();
   std::vector<proto::job::SegmentId> ids;
   for (const auto& [name, entry] : entries_) {
-    if (!IsOfSuspendedJob(*entry) || entry->is_copying || !entry->buffers.empty()) continue;
+    if (!IsOfSuspendedJob(*entry) || !entry->IsDurable()) continue;
     ids.emplace_back().set_dataset_id(entry->manifest.dataset().id());
     ids.back().set_segment(entry->manifest.segment().segment());
   }
@@ -243,8 +280,7 @@ std::vector<proto::job::SegmentId> SegmentStore::ListDurableSuspendedSegments() 
 void SegmentStore::ReadPart(const std::string& name, int part_index, const PartCallback& on_read) {
   ForgetEvictedEntries();
   const EntryPointer entry = entries_.contains(name) ? entries_.at(name) : nullptr;
-  if (!entry || entry->is_copying || !entry->buffers.empty() || part_index < 0 ||
-      part_index >= entry->manifest.parts_size())
+  if (!entry || !entry->IsDurable() || part_index < 0 || part_index >= entry->manifest.parts_size())
     return on_read({}, std::nullopt);
   const auto part = std::make_shared<std::optional<Buffer>>();
   RunInBackground(
@@ -262,13 +298,13 @@ void SegmentStore::ReadPart(const std::string& name, int part_index, const PartC
       }));
 }
 
-void SegmentStore::StartCopy(SegmentManifest manifest, Buffer first_part) {
+void SegmentStore::StartCopy(const SegmentManifest& manifest, Buffer first_part) {
   ForgetEvictedEntries();
   const std::string name = GetSegmentName(manifest.dataset().id(), manifest.segment().segment());
-  if (options_.limit_bytes == 0 || entries_.contains(name) ||
-      !suspended_ids_.contains(manifest.dataset().id()))
+  if (manifest.has_snapshot() ? !LacksSnapshot(manifest)
+                              : options_.limit_bytes == 0 || entries_.contains(name) ||
+                                    !suspended_ids_.contains(manifest.dataset().id()))
     return;
-  manifest.mutable_segment()->set_was_owned(false);
   entries_[name] = std::make_shared<Entry>(Entry{.manifest = manifest,
                                                  .byte_count = CountSegmentBytes(manifest),
                                                  .used_at_ms = loop_.GetUnixMilliseconds(),
@@ -390,15 +426,16 @@ void SegmentStore::Advance() {
           if (!has_succeeded) pending_removals_.insert(names.begin(), names.end());
         });
   }
-  // A copy goes first, since its source may be about to exit. Then come an unfinished entry, a
-  // snapshot, and a segment that this worker owns.
+  // A segment's copy goes first, since its source may be about to exit. Then come an unfinished
+  // entry, a snapshot, and a segment that this worker owns.
   const auto next = std::ranges::max_element(entries_, {}, [](const auto& item) {
     const Entry& entry = *item.second;
-    return std::tuple(!entry.buffers.empty(), entry.is_copying, entry.is_admitted,
-                      entry.IsSnapshot(), entry.manifest.segment().was_owned());
+    return std::tuple(!entry.buffers.empty(), entry.is_copying && !entry.IsSnapshot(),
+                      entry.is_admitted, entry.IsSnapshot(), entry.manifest.segment().was_owned());
   });
   if (next == entries_.end()) return;
-  const bool is_copy = next->second->is_copying && !next->second->buffers.empty();
+  const bool is_copy =
+      next->second->is_copying && !next->second->IsSnapshot() && !next->second->buffers.empty();
   if (!write_pause_.expired() && !is_copy) return;
   if (next->second->buffers.empty()) return PrefetchNewestSnapshot();
   if (!next->second->is_admitted) {
@@ -420,10 +457,11 @@ void SegmentStore::Advance() {
 // dataset is retained once its job has ended.
 void SegmentStore::PrefetchNewestSnapshot() {
   const auto& [name, entry] = *std::ranges::max_element(entries_, {}, [](const auto& item) {
-    return std::pair(item.second->IsSnapshot(), item.second->manifest.stored_at_ms());
+    const Entry& entry = *item.second;
+    return std::pair(entry.IsSnapshot() && !entry.IsSnapshotCopy(), entry.manifest.stored_at_ms());
   });
-  if (!options_.prefetch_file || !entry->IsSnapshot() || !retained_ids_ ||
-      !retained_ids_->contains(entry->manifest.dataset().id()) ||
+  if (!options_.prefetch_file || !entry->IsSnapshot() || entry->IsSnapshotCopy() ||
+      !entry->IsDurable() || !IsRetained(entry->manifest) ||
       entry->prefetched_part_count == entry->manifest.parts_size()) {
     return;
   }
@@ -449,10 +487,11 @@ void SegmentStore::AdmitEntry(const std::string& name, uint64_t free_bytes) {
   const uint64_t budget = std::min(
       snapshot_budget, (half_bytes - std::min(half_bytes, expected_blob_bytes_ / 2)) / 5 * 8);
   const EntryPointer entry = entries_.at(name);
+  if (entry->IsSnapshot() && entry->is_copying) return AdmitSnapshotCopy(name, snapshot_budget);
   const std::string& dataset_id = entry->manifest.dataset().id();
   uint64_t dataset_bytes = entry->byte_count;
   for (const auto& [other_name, other] : entries_) {
-    if (other->is_admitted &&
+    if (other->is_admitted && !other->IsSnapshotCopy() &&
         (other->manifest.dataset().id() == dataset_id || IsOfSuspendedJob(*other))) {
       dataset_bytes += other->byte_count;
     }
@@ -463,11 +502,32 @@ void SegmentStore::AdmitEntry(const std::string& name, uint64_t free_bytes) {
                  name, dataset_bytes, limit);
     return DropEntry(name);
   }
-  entry->is_admitted = true;
   while (CountDatasets(entry->IsSnapshot()) > kMaxDatasetCount)
     DropOldestEntries(dataset_id, entry->IsSnapshot());
-  while (CountAdmittedBytes() > budget && DropOldestDataset(dataset_id)) {
+  // After an eviction the space is measured again.
+  entry->is_admitted =
+      CountAdmittedBytes() + entry->byte_count <= budget || !DropOldestDataset(dataset_id);
+}
+
+// It takes only the space of other datasets' segments and older copies, so that the holders of
+// several snapshots do not restore them in turn.
+void SegmentStore::AdmitSnapshotCopy(const std::string& name, uint64_t budget) {
+  const EntryPointer entry = entries_.at(name);
+  const std::string& dataset_id = entry->manifest.dataset().id();
+  uint64_t kept_bytes = entry->byte_count;
+  for (const auto& [other_name, other] : entries_) {
+    const SegmentManifest& manifest = other->manifest;
+    const bool is_evictable =
+        other->IsSnapshot()
+            ? other->IsSnapshotCopy() && manifest.stored_at_ms() < entry->manifest.stored_at_ms()
+            : !IsOfSuspendedJob(*other);
+    if (other->is_admitted && (!is_evictable || manifest.dataset().id() == dataset_id))
+      kept_bytes += other->byte_count;
   }
+  if (kept_bytes > budget || CountDatasets(/*has_snapshots=*/true) > kMaxDatasetCount)
+    return DropEntry(name);
+  entry->is_admitted =
+      CountAdmittedBytes() + entry->byte_count <= budget || !DropOldestDataset(dataset_id);
 }
 
 void SegmentStore::WriteNextFile(const std::string& name, const EntryPointer& entry) {
@@ -533,17 +593,29 @@ uint64_t SegmentStore::CountAdmittedBytes() const {
 size_t SegmentStore::CountDatasets(bool has_snapshots) const {
   std::set<std::string> ids;
   for (const auto& [name, entry] : entries_) {
-    if (entry->IsSnapshot() == has_snapshots && !IsOfSuspendedJob(*entry))
+    if (entry->IsSnapshot() == has_snapshots && !entry->IsSnapshotCopy() &&
+        !IsOfSuspendedJob(*entry))
       ids.insert(entry->manifest.dataset().id());
   }
   return ids.size();
 }
 
 bool SegmentStore::DropOldestDataset(const std::string& kept_dataset_id) {
-  return DropOldestEntries(kept_dataset_id, /*are_snapshots=*/false) ||
+  return DropOldestEntries(kept_dataset_id, /*are_snapshots=*/false) || DropOldestSnapshotCopy() ||
          DropOldestEntries(kept_dataset_id, /*are_snapshots=*/true) ||
          (kept_dataset_id.empty() &&
           DropOldestEntries("", /*are_snapshots=*/false, /*are_suspended=*/true));
+}
+
+bool SegmentStore::DropOldestSnapshotCopy() {
+  const auto rank_entry = [](const auto& item) {
+    const Entry& entry = *item.second;
+    return std::pair(!entry.IsSnapshotCopy() || !entry.is_admitted, entry.manifest.stored_at_ms());
+  };
+  const auto oldest = std::ranges::min_element(entries_, {}, rank_entry);
+  if (oldest == entries_.end() || rank_entry(*oldest).first) return false;
+  DropEntry(std::string(oldest->first));
+  return true;
 }
 
 bool SegmentStore::DropOldestEntries(const std::string& kept_dataset_id, bool are_snapshots,
@@ -587,7 +659,7 @@ void SegmentStore::ForgetEvictedEntries() {
   spdlog::warn("the disk is full, so the stored segments{} were deleted",
                has_snapshots ? "" : " and the cached partitions");
   DropEntries([&](const Entry& entry) {
-    return !has_snapshots || !entry.IsSnapshot() || !entry.buffers.empty();
+    return !has_snapshots || !entry.IsSnapshot() || !entry.IsDurable() || entry.IsSnapshotCopy();
   });
 }
 

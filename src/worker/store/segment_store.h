@@ -15,7 +15,6 @@
 #include "base/release_handle.h"
 #include "engine/segment_data.h"
 #include "storage/cache_evicting_disk.h"
-#include "worker/store/recording_policy.h"
 #include "worker/store/segment_files.h"
 
 namespace dsgd {
@@ -61,12 +60,21 @@ class SegmentStore {
   // datasets with the same key and model.
   void StoreSnapshot(const std::string& dataset_id, uint32_t slot, const SnapshotLabel& label,
                      std::vector<Buffer> buffers);
-  // As LoadSegment, for the best snapshot for `label` and the others of its dataset, up to
-  // `max_bytes` in all. It drops the other unwritten snapshots.
-  using SnapshotCallback = std::function<void(std::vector<std::vector<Buffer>>)>;
-  void LoadSnapshots(const SnapshotLabel& label, uint64_t max_bytes, SnapshotCallback on_loaded);
-
-  RecordingPolicy& GetRecordingPolicy() { return recording_policy_; }
+  struct ListedSnapshot {
+    std::string name;
+    uint32_t slot = 0;
+    uint64_t byte_count = 0;
+    bool is_copy = false;
+    bool is_of_model = false;  // That of the label.
+    Buffer header;             // Its first buffer.
+  };
+  // Lists the readable snapshots with the key of `label`: those of its model first, and then the
+  // newest. It drops the unwritten snapshots of other datasets than the first one's.
+  using SnapshotListCallback = std::function<void(std::vector<ListedSnapshot>)>;
+  void ListSnapshots(const SnapshotLabel& label, const SnapshotListCallback& on_listed);
+  // As LoadSegment. The argument is empty instead of null.
+  using BufferCallback = std::function<void(std::vector<Buffer>)>;
+  void LoadSnapshot(const std::string& name, const BufferCallback& on_loaded);
 
   // Deletes the segments and snapshots of all other datasets. A suspended job resumes from each of
   // `suspended_ids` even if its input has changed, so only a lack of disk space evicts those.
@@ -74,11 +82,16 @@ class SegmentStore {
 
   // The methods of a SegmentCopier. `name` is that of GetSegmentName.
   std::vector<proto::job::SegmentId> ListDurableSuspendedSegments();
+  // Returns the durable snapshots of retained datasets, without their parts.
+  std::vector<SegmentManifest> ListRetainedSnapshots();
+  // Whether the store would keep a copy of this snapshot, given the space.
+  bool LacksSnapshot(const SegmentManifest& manifest) const;
   // Calls `on_read` with the verified part of a durable segment, or with nothing.
   using PartCallback = std::function<void(const SegmentManifest&, std::optional<Buffer>)>;
   void ReadPart(const std::string& name, int part_index, const PartCallback& on_read);
-  // Starts a copy of another worker's segment with its first part, unless it is stored already.
-  void StartCopy(SegmentManifest manifest, Buffer first_part);
+  // Starts a copy of another worker's segment or snapshot with its first part, unless it is stored
+  // already. A snapshot without `was_owned` is evicted before the others.
+  void StartCopy(const SegmentManifest& manifest, Buffer first_part);
   // It is false once the copy is durable, or has been dropped.
   bool IsCopying(const std::string& name) const;
   // Returns the index of the part that AddCopiedPart takes, or nothing while one is being written.
@@ -97,6 +110,8 @@ class SegmentStore {
  private:
   struct Entry {
     bool IsSnapshot() const { return manifest.has_snapshot(); }
+    bool IsSnapshotCopy() const { return IsSnapshot() && !manifest.segment().was_owned(); }
+    bool IsDurable() const { return buffers.empty() && !is_copying; }
     bool IsLoadable() const { return overdue_read_count == 0 && !is_copying; }
 
     SegmentManifest manifest;
@@ -111,13 +126,15 @@ class SegmentStore {
     int overdue_read_count = 0;  // Reads that have timed out and not ended.
     Duration min_load_timeout{};
   };
-  using BufferCallback = std::function<void(std::vector<Buffer>)>;
   using EntryPointer = std::shared_ptr<Entry>;
 
   void AddEntry(const std::string& name, SegmentManifest manifest, std::vector<Buffer> buffers);
   // `decode` runs on the executor unless the entry is unwritten. An Error from it drops the entry.
-  void LoadEntry(const std::string& name, const BufferCallback& decode,
+  // With `is_first_part`, it gets at least the buffers of that part.
+  void LoadEntry(const std::string& name, bool is_first_part, const BufferCallback& decode,
                  std::function<void(bool is_loaded)> on_ended);
+  bool IsRetained(const SegmentManifest& manifest) const;
+  bool IsReplaced(const SegmentManifest& snapshot) const;
   void DropReplacedSnapshots();
   void PrefetchNewestSnapshot();
   void RunDiskTask(std::function<void()> work, std::function<void(bool has_succeeded)> done);
@@ -127,14 +144,17 @@ class SegmentStore {
   void Advance();
   void MeasureFreeSpace(std::function<void(uint64_t free_bytes)> on_measured);
   void AdmitEntry(const std::string& name, uint64_t free_bytes);
+  void AdmitSnapshotCopy(const std::string& name, uint64_t budget);
   void WriteNextFile(const std::string& name, const EntryPointer& entry);
   bool IsCurrent(const std::string& name, const EntryPointer& entry) const;
   bool IsOfSuspendedJob(const Entry& entry) const;
   uint64_t CountAdmittedBytes() const;
   size_t CountDatasets(bool has_snapshots) const;
-  // Drops the segments of the least recently used dataset other than `kept_dataset_id`, or else its
-  // snapshots, or, if that id is empty, a suspended job's segments. Returns false if there is none.
+  // Drops the segments of the least recently used dataset other than `kept_dataset_id`, or else the
+  // oldest copy of a snapshot, or that dataset's snapshots, or, if that id is empty, a suspended
+  // job's segments. Returns false if there is none.
   bool DropOldestDataset(const std::string& kept_dataset_id);
+  bool DropOldestSnapshotCopy();
   bool DropOldestEntries(const std::string& kept_dataset_id, bool are_snapshots,
                          bool are_suspended = false);
   void DropEntries(const std::function<bool(const Entry&)>& should_drop);
@@ -145,11 +165,10 @@ class SegmentStore {
   CacheEvictingDisk& disk_;
   Executor& executor_;
   const SegmentStoreOptions options_;
-  const TimePoint scan_deadline_;  // Until then, LoadSnapshots waits for the first scan.
+  const TimePoint scan_deadline_;  // Until then, ListSnapshots waits for the first scan.
   std::map<std::string, EntryPointer> entries_;  // By GetSegmentName.
   std::set<std::string> pending_removals_;
   std::optional<std::set<std::string>> retained_ids_;  // Applied to the result of a scan.
-  RecordingPolicy recording_policy_;
   std::set<std::string> suspended_ids_;
   uint64_t eviction_count_;
   uint64_t expected_blob_bytes_ = 0;

@@ -103,6 +103,20 @@ TEST_F(AttemptControllerTest, ALostSlotWaitsForTheWorkerThatHasItsSnapshot) {
   EXPECT_EQ(get_new_host(PlanStep()), "worker-2");
 }
 
+TEST_F(AttemptControllerTest, ALostSlotSoonMovesToTheCopyOfItsSnapshot) {
+  StartAttempt();
+  for (FakeWorkers::Worker& worker : workers.processes) {
+    worker.status.set_ingest_state(WorkerView::Status::RUNNING);
+    worker.status.set_snapshot_bytes(2'000'000'000);
+  }
+  workers.processes[3].status.add_cached_slots(2);
+  SetHealth({2}, NodeHealth::kUnreachable);
+  EXPECT_TRUE(IsWaiting(PlanStep()));
+  EXPECT_TRUE(IsWaiting(PlanStepAfter(2s)));
+  const Placement placement = std::get<NewPlacement>(PlanStepAfter(1s)).state.placement();
+  EXPECT_EQ(GetNode(placement, placement.slot_moves(0).node()).name(), "worker-3");
+}
+
 TEST_F(AttemptControllerTest, NoAttemptStartsAndNoSlotMovesDuringAnUrgentHandover) {
   blobs.has_urgent_handover = true;
   EXPECT_TRUE(IsWaiting(PlanStep()));

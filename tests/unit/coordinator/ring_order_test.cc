@@ -115,6 +115,18 @@ TEST_F(RingOrderTest, JobsWithCachedPartitionsFollowOnlyALastingChangeOfSpeed) {
   EXPECT_THAT(DescribeRing(), ElementsAre("0:100", "2:100", "3:100", "1:50"));
 }
 
+TEST_F(RingOrderTest, AnotherSlowWorkerEachNightNeverMovesTheCachedPartitions) {
+  for (int count = 0; count < 8; ++count) AddWorker(1, 10);
+  const std::vector<std::string> first_ring = DescribeRing();
+  for (int night = 0; night < 60; ++night) {
+    std::vector<double> block_counts(8, 1000);
+    block_counts[night % 4] = 790;
+    block_counts[4 + night % 4] = 900;
+    RunJob(10'000, block_counts, /*has_cached_partitions=*/true);
+    ASSERT_EQ(DescribeRing(), first_ring) << night;
+  }
+}
+
 TEST_F(RingOrderTest, ShortJobsBetweenTwoNightsDoNotMoveTheCachedPartitions) {
   for (int count = 0; count < 4; ++count) AddWorker(1, 10);
   RunJob(10'000, {1000, 500, 1000, 1000}, /*has_cached_partitions=*/true);

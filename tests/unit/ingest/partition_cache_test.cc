@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "ingest/cache/cache_plan.h"
+#include "ingest/cache/cache_planner.h"
 #include "ingest/cache/snapshot.h"
 #include "ingest/shuffle/sorted_id_table.h"
 #include "support/memory_input_source.h"
@@ -273,18 +273,104 @@ TEST_F(PartitionCacheTest, AReplacementMergesMoreRowsThanItMayRetain) {
   EXPECT_LT(refusal_count, 6);
 }
 
-TEST(CachePlanTest, RecordsTheNewestPartitionsThatFitIntoMemory) {
-  const std::vector<shuffle::ListedPartition> partitions = {
-      {{.key = "c"}, 1000}, {{.key = "b"}, 1000}, {{.key = "a"}, 1000}};
-  std::map<uint32_t, shuffle::CacheOffer> offers = {{0, {}}};
-  const auto plan = [&] { return shuffle::PlanCache(partitions, offers, 1, 50'000).indices; };
-  EXPECT_THAT(plan(), testing::Each(std::nullopt));
-  offers[0].set_capacity_bytes(1);
-  EXPECT_THAT(plan(), testing::ElementsAre(0, 1, std::nullopt));
-  auto& snapshot = *offers[0].add_snapshots();
-  *snapshot.mutable_users() = shuffle::HashRange().ToProto();
-  snapshot.add_partition_keys("c");
-  EXPECT_THAT(plan(), testing::ElementsAre(0, 1, 2));
+TEST_F(PartitionCacheTest, ACopyIsLoadedOnlyInPlaceOfALostSnapshot) {
+  constexpr uint32_t kWorkerCount = 4;
+  RunNight(CreateSpec(1, kWorkerCount));
+  const Snapshots first_snapshots = snapshots;
+  Snapshots copies = snapshots;
+  std::ranges::rotate(copies, copies.end() - 1);
+  const IngestSpec spec = CreateSpec(2, kWorkerCount);
+  SimulatedIngest clean(spec, 0);
+  clean.snapshots = first_snapshots;
+  clean.snapshot_copies = copies;
+  const TimePoint start = clean.simulator.GetTime();
+  EXPECT_EQ(FinishNight(spec, clean), 4);
+  EXPECT_EQ(clean.load_count, kWorkerCount);
+  const Duration clean_time = clean.simulator.GetTime() - start;
+  for (uint64_t seed = 0; seed < 80; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedIngest ingest(spec, seed);
+    ingest.snapshots = first_snapshots;
+    ingest.snapshot_copies = copies;
+    // Workers 1 and 3 have no snapshot in common. Worker 0 keeps the plan.
+    for (uint32_t worker = 1; worker <= 1 + seed % 2 * 2; worker += 2) {
+      ingest.simulator.RunFor(ingest.simulator.DrawDuration(clean_time / (seed % 3 == 0 ? 1 : 5)));
+      ingest.snapshots[worker].clear();
+      ingest.snapshot_copies[worker].clear();
+      ASSERT_TRUE(ingest.Replace(worker));
+    }
+    EXPECT_EQ(ingest.Run()[1].reused_partition_count, 4);
+    FinishNight(spec, ingest);
+    if (seed % 10 == 0) {
+      EXPECT_EQ(RunNight(CreateSpec(3, kWorkerCount)), 4);
+    }
+  }
+}
+
+// Three partitions of 1,000 rows, which take 12,000 bytes each while they are recorded.
+class CachePlannerTest : public testing::Test {
+ protected:
+  void AddOffer(uint32_t worker, shuffle::HashRange users, std::string_view keys,
+                uint64_t byte_count = 0) {
+    shuffle::CacheOffer offer;
+    offer.set_capacity_bytes(1);
+    auto& snapshot = *offer.add_snapshots();
+    *snapshot.mutable_users() = users.ToProto();
+    snapshot.set_byte_count(byte_count);
+    for (const char key : keys) snapshot.add_usable_keys(shuffle::HashPartitionKey({&key, 1}));
+    planner.AddOffer(worker, offer);
+  }
+
+  shuffle::PlannedCache PlanCache(uint64_t memory_limit_bytes, uint32_t worker_count = 1) const {
+    const std::vector<shuffle::ListedPartition> partitions = {
+        {{.key = "c"}, 1000}, {{.key = "b"}, 1000}, {{.key = "a"}, 1000}};
+    return planner.PlanCache(partitions, worker_count, memory_limit_bytes);
+  }
+
+  shuffle::CachePlanner planner;
+};
+
+TEST_F(CachePlannerTest, RecordsTheNewestPartitionsThatFitIntoMemory) {
+  EXPECT_THAT(PlanCache(50'000).indices, testing::Each(std::nullopt));
+  AddOffer(0, {}, "");
+  EXPECT_THAT(PlanCache(50'000).indices, testing::ElementsAre(0, 1, std::nullopt));
+  EXPECT_EQ(PlanCache(50'000).plan.miss_reason(),
+            "1 partition is beyond the part of the memory limit for the cache; "
+            "2 partitions are new, changed or not cached");
+  AddOffer(0, {}, "c");
+  EXPECT_THAT(PlanCache(50'000).indices, testing::ElementsAre(0, 1, 2));
+}
+
+TEST_F(CachePlannerTest, LoadsASnapshotThatHasStoppedGrowing) {
+  AddOffer(0, {}, "cb", 26'000);
+  EXPECT_THAT(PlanCache(50'000).indices, testing::ElementsAre(0, 1, std::nullopt));
+  EXPECT_EQ(PlanCache(50'000).plan.sources_size(), 1);
+  EXPECT_EQ(PlanCache(30'000).plan.sources_size(), 0);
+}
+
+TEST_F(CachePlannerTest, ChargesAPartitionOnlyToTheUsersWhoLackIt) {
+  AddOffer(0, {0, UINT64_MAX / 2}, "cba", 15'000);
+  const shuffle::PlannedCache planned = PlanCache(40'000, 2);
+  EXPECT_THAT(planned.indices, testing::ElementsAre(0, 1, 2));
+  EXPECT_EQ(planned.plan.miss_reason(), "3 partitions are cached for only some users");
+}
+
+TEST_F(CachePlannerTest, ThePlanGrowsWithTheWorkersPlusThePartitions) {
+  constexpr uint32_t kCount = 1000;
+  std::vector<shuffle::ListedPartition> partitions;
+  shuffle::CacheOffer offer;
+  auto& snapshot = *offer.add_snapshots();
+  for (uint32_t index = 0; index < kCount; ++index) {
+    partitions.push_back({{.key = std::to_string(index)}, 1});
+    snapshot.add_usable_keys(shuffle::HashPartitionKey(std::to_string(index)));
+  }
+  for (uint32_t worker = 0; worker < kCount; ++worker) {
+    *snapshot.mutable_users() = shuffle::HashRange::OfStripes(worker, 1, kCount).ToProto();
+    planner.AddOffer(worker, offer);
+  }
+  const shuffle::CachePlan plan = planner.PlanCache(partitions, kCount, 1 << 30).plan;
+  EXPECT_EQ(plan.miss_reason(), "");
+  EXPECT_LT(plan.ByteSizeLong(), 50 * kCount);
 }
 
 }  // namespace

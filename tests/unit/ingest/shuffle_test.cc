@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/proto.h"
 #include "engine/buffer_limits.h"
 #include "ingest/grid_size.h"
 #include "ingest/memory_estimate.h"
@@ -404,8 +405,9 @@ TEST(SplitDispatcherTest, GivesMostSplitsToTheWorkersThatAsk) {
   const auto dispatch = [&](uint32_t generation, uint32_t requester) {
     requests[requester].set_worker(requester);
     requests[requester].set_thread_count(1);
-    for (const auto& [worker, reply] : dispatcher.DispatchSplits(
+    for (const auto& [worker, encoded] : dispatcher.DispatchSplits(
              std::vector<uint32_t>(generation, 1), {&requests[requester], 1})) {
+      const auto reply = ParseProto<Assignment>(encoded.AsText());
       for (const auto& split : reply.splits()) requests[worker].add_held_splits(split.index());
       finished_count += reply.is_last() ? 1 : 0;
     }

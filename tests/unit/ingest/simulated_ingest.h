@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "ingest/cache/snapshot.h"
 #include "ingest/ingest.h"
 #include "support/simulation/simulated_network.h"
 
@@ -69,18 +70,28 @@ class SimulatedIngest {
   std::vector<IngestResult> results;
   size_t finished_count = 0;
   std::optional<Error> failure;
-  // With IngestSpec::cache, worker i loads those whose index is i modulo the number of workers.
+  // With IngestSpec::cache, worker i offers those whose index is i modulo the number of workers.
   std::vector<std::vector<Buffer>> snapshots;
+  std::vector<std::vector<Buffer>> snapshot_copies;
+  size_t load_count = 0;
   // May change a packet before it is sent.
   std::function<void(Packet&)> on_send = [](Packet&) {};
 
  private:
-  std::vector<std::vector<Buffer>> ListSnapshots(uint32_t worker) const {
-    std::vector<std::vector<Buffer>> loaded;
-    for (size_t index = worker; index < snapshots.size(); index += workers.size()) {
-      if (!snapshots[index].empty()) loaded.push_back(snapshots[index]);
+  std::vector<StoredSnapshot> ListSnapshots(uint32_t worker) {
+    std::vector<StoredSnapshot> listed;
+    for (const auto* stored : {&snapshots, &snapshot_copies}) {
+      for (size_t index = worker; index < stored->size(); index += workers.size()) {
+        const std::vector<Buffer>& buffers = (*stored)[index];
+        if (buffers.empty()) continue;
+        listed.push_back({buffers[0], shuffle::CountBytes(buffers), stored == &snapshot_copies,
+                          [=, this](const auto& on_loaded) {
+                            ++load_count;
+                            workers[worker]->process.Submit([=] { on_loaded(buffers); });
+                          }});
+      }
     }
-    return loaded;
+    return listed;
   }
 
   IngestCallbacks CreateCallbacks(Worker& worker, uint32_t index) {
@@ -95,9 +106,9 @@ class SimulatedIngest {
                 [this, &worker](uint32_t shard, const std::function<void(Buffer)>& on_fetched) {
                   worker.process.Submit([=, this] { on_fetched(initial_shards_[shard]); });
                 },
-            .load_snapshots =
-                [this, &worker, index](const auto& on_loaded) {
-                  worker.process.Submit([=, this] { on_loaded(ListSnapshots(index)); });
+            .list_snapshots =
+                [this, &worker, index](const auto& on_listed) {
+                  worker.process.Submit([=, this] { on_listed(ListSnapshots(index)); });
                 },
             .on_finished =
                 [this, index](IngestResult result) {

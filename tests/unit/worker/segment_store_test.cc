@@ -2,10 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <cctype>
 #include <memory>
 #include <optional>
 #include <string>
 
+#include "base/hash.h"
 #include "support/simulation/subdirectory_disk.h"
 
 namespace dsgd {
@@ -286,15 +288,35 @@ class SnapshotStoreTest : public SegmentStoreTest {
     simulator.RunFor(100ms);
   }
 
-  // Returns the id of the dataset once for each snapshot that loads.
+  // Copies the snapshot of slot 9 from another worker.
+  void CopySnapshot(const std::string& id, uint64_t byte_count = 0) {
+    const std::vector buffers = {Buffer::CopyFrom(id + std::string(byte_count, ' '))};
+    SegmentManifest manifest;
+    manifest.mutable_dataset()->set_id(id);
+    manifest.mutable_segment()->set_segment(1'000'009);
+    *manifest.mutable_snapshot() = CreateLabel("music");
+    manifest.set_release(options.release);
+    manifest.set_stored_at_ms(process->loop.GetUnixMilliseconds());
+    PlanSegmentParts(buffers, manifest);
+    manifest.mutable_parts(0)->set_digest(Digest::Compute(buffers[0].AsText()).ToHex());
+    process->store.StartCopy(manifest, buffers[0]);
+    simulator.RunFor(100ms);
+  }
+
+  // Returns the id of the dataset for each listed snapshot, in upper case for a copy.
   std::string LoadSnapshot(const SnapshotLabel& label) {
-    std::optional<std::string> id;
-    process->store.LoadSnapshots(label, UINT64_MAX, [&](const auto& snapshots) {
-      id = "";
-      for (const std::vector<Buffer>& buffers : snapshots) id->append(buffers[0].AsText());
+    std::string ids;
+    process->store.ListSnapshots(label, [&](const auto& snapshots) {
+      for (const SegmentStore::ListedSnapshot& listed : snapshots) {
+        const char id = listed.header.AsText()[0];
+        ids += listed.is_copy ? static_cast<char>(std::toupper(id)) : id;
+        process->store.LoadSnapshot(listed.name, [listed](const std::vector<Buffer>& buffers) {
+          EXPECT_EQ(buffers.at(0).AsText(), listed.header.AsText());
+        });
+      }
     });
     simulator.RunFor(100ms);
-    return id.value();
+    return ids;
   }
 };
 
@@ -302,8 +324,8 @@ TEST_F(SnapshotStoreTest, PrefersTheNewestOfTheSameModelAndNeedsTheSameKey) {
   StoreSnapshot("a", "music");
   StoreSnapshot("b", "video");
   RestartAfterPowerCut();
-  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "a");
-  EXPECT_EQ(LoadSnapshot(CreateLabel("books")), "b");
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "ab");
+  EXPECT_EQ(LoadSnapshot(CreateLabel("books")), "ba");
   EXPECT_EQ(LoadSnapshot(CreateLabel("music", "other key")), "");
 }
 
@@ -343,20 +365,37 @@ TEST_F(SnapshotStoreTest, KeepsAndLoadsThoseOfTwoSlots) {
   EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "bb");
 }
 
-TEST(RecordingPolicyTest, DeclinesForAWeekAfterAJobThatFitsOnlyWithoutTheCache) {
-  RecordingPolicy policy;
-  const TimePoint now;
-  policy.RecordFailure("too large");
-  EXPECT_TRUE(policy.DecideToDecline("too large", "music", true, now));
-  EXPECT_FALSE(policy.DecideToDecline("first", "music", true, now));
-  policy.RecordFailure("first");
-  policy.RecordSuccess("first", "music", now);
-  policy.RecordSuccess("second", "music", now + 24h);
-  EXPECT_TRUE(policy.DecideToDecline("third", "music", true, now + 48h));
-  EXPECT_FALSE(policy.DecideToDecline("third", "video", true, now + 48h));
-  EXPECT_FALSE(policy.DecideToDecline("third", "music", true, now + 7 * 24h));
-  EXPECT_FALSE(policy.DecideToDecline("forced", "music", false, now + 48h));
-  EXPECT_FALSE(policy.DecideToDecline("third", "music", true, now + 48h));
+TEST_F(SnapshotStoreTest, ACopyStaysUntilANewerCopyOrTheDeletionOfItsDataset) {
+  StoreSnapshot("a", "music");
+  CopySnapshot("a");
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "a");
+  process->store.RetainDatasets({"a", "b"});
+  CopySnapshot("a");
+  StoreSnapshot("b", "music");
+  RestartAfterPowerCut();
+  process->store.RetainDatasets({"a", "b"});
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "bA");
+  CopySnapshot("b");
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "Bb");
+  process->store.RetainDatasets({"a"});
+  simulator.RunFor(100ms);
+  EXPECT_EQ(disk.GetUsedBytes(), 0);
+}
+
+TEST_F(SnapshotStoreTest, ACopyYieldsItsSpaceBeforeTheOwnSnapshot) {
+  disk.SetCapacity(3 * kSegmentBytes);
+  process->store.RetainDatasets({"a", "b"});
+  StoreSnapshot("a", "music");
+  CopySnapshot("a", 2 * kSegmentBytes);
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "a");
+  CopySnapshot("a", kSegmentBytes);
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "Aa");
+  StoreSegment("b");
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "a");
+  CopySnapshot("a", kSegmentBytes);
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "Aa");
+  blob_disk.WriteFile("shards", Buffer::Allocate(2 * kSegmentBytes));
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "a");
 }
 
 TEST_F(SnapshotStoreTest, PrefetchesTheNewestOneOnceItsJobHasEnded) {

@@ -1,0 +1,147 @@
+// Nights keep their cached days through the loss of a worker or a disk.
+#include <gmock/gmock.h>
+
+#include <string>
+
+#include "simulation/job_sequence_test.h"
+#include "simulation/planted_bugs.h"
+
+namespace dsgd {
+namespace {
+
+class CachedNightTest : public JobSequenceTest {
+ protected:
+  // The window has `day_count` days from January `first_day`.
+  std::string SubmitNight(int first_day, int day_count = 5, const std::string& model = "m",
+                          const std::string& input = "/plays") {
+    const std::string log =
+        fmt::format("synthetic:users=300,plays_per_day=3,days={},first_day=2027-01-{:02}",
+                    day_count, first_day);
+    scenario.inputs[input] =
+        OpenInputSource({.inputs = {log}, .time_column = "day"}, Objective::kPlays, {});
+    JobRequest request = CreateRequest(input);
+    request.model = model;
+    request.input.time_column = "day";
+    request.options.objective = Objective::kPlays;
+    return SubmitJob(request);
+  }
+
+  // Returns the number of reused days, after the workers have had the time for their copies.
+  int FinishNight(const std::string& job_id) {
+    status = WaitForJob(job_id, 3min);
+    EXPECT_EQ(status.at("state"), "committed") << status.dump();
+    simulator.RunFor(10s);
+    return status.at("dataset").at("reused_partition_count");
+  }
+
+  void ReplaceDisk(const std::string& name) {
+    CrashNode(name);
+    cluster->nodes.at(name).disk.Erase();
+    cluster->StartProcess(name);
+  }
+
+  size_t CountSnapshots() {
+    size_t count = 0;
+    for (auto& [name, node] : cluster->nodes) {
+      for (const FileEntry& file : node.disk.ListFiles())
+        count += file.name.find("-10000") != std::string::npos && file.name.ends_with(".0") ? 1 : 0;
+    }
+    return count;
+  }
+
+  Json status;
+};
+
+TEST_F(CachedNightTest, AnotherModelOfTheSameInputDoesNotHideTheCachedDays) {
+  StartCluster(3);
+  const auto run_night = [&](const std::string& input, int first_day) {
+    FinishNight(SubmitNight(first_day + 5, 1, "short", input));
+    return FinishNight(SubmitNight(first_day, 6, "long", input));
+  };
+  run_night("/first.files.json", 1);
+  EXPECT_EQ(run_night("/first.files.json", 2), 5);
+  EXPECT_EQ(run_night("/second.files.json", 3), 5);
+  EXPECT_EQ(status.at("cache_miss_reason"), "1 partition is new, changed or not cached");
+}
+
+TEST_F(CachedNightTest, ALostDiskGetsItsSnapshotsBack) {
+  StartCluster(6);
+  FinishNight(SubmitNight(1));
+  for (const char* name : {"worker-1", "worker-2", "worker-0"}) {
+    ReplaceDisk(name);
+    simulator.RunFor(10s);
+    EXPECT_EQ(CountSnapshots(), 12);
+  }
+  EXPECT_EQ(FinishNight(SubmitNight(2)), 4);
+}
+
+TEST_F(CachedNightTest, TwoLostDisksCostOneNight) {
+  StartCluster(6);
+  FinishNight(SubmitNight(1));
+  ReplaceDisk("worker-1");
+  ReplaceDisk("worker-2");
+  simulator.RunFor(10s);
+  EXPECT_EQ(FinishNight(SubmitNight(2)), 0);
+  EXPECT_THAT(status.at("cache_miss_reason").get<std::string>(),
+              testing::HasSubstr("4 partitions are cached for only some users"));
+  EXPECT_EQ(FinishNight(SubmitNight(3)), 4);
+}
+
+TEST_F(CachedNightTest, ASnapshotThatVanishesAfterItsOfferIsReplacedWithinTheAttempt) {
+  scenario.max_task_delay = 50ms;
+  StartCluster(4);
+  FinishNight(SubmitNight(1));
+  bool has_vanished = false;
+  cluster->links.on_deliver = [&](const Address& sender, const Address&, Channel channel,
+                                  Packet& packet) {
+    if (sender != "worker-1" || channel != Channel::kToCoordinator) return;
+    ChangeReports(packet, [&](proto::job::Report& report) {
+      if (report.status().snapshot_bytes() == 0 || std::exchange(has_vanished, true)) return;
+      Disk& files = cluster->FindProcess(sender)->segment_files;
+      for (const FileEntry& file : files.ListFiles()) files.RemoveFile(file.name);
+    });
+  };
+  EXPECT_EQ(FinishNight(SubmitNight(2)), 4);
+  EXPECT_TRUE(has_vanished);
+  EXPECT_EQ(status.at("attempt"), 1);
+}
+
+TEST_F(CachedNightTest, NoCopyIsMadeDuringAJobOrOutlivesItsVersion) {
+  StartCluster(4);
+  FinishNight(SubmitNight(1));
+  size_t packet_count = 0;
+  cluster->links.on_deliver = [&](const Address&, const Address&, Channel channel, Packet& packet) {
+    packet_count += channel == Channel::kStoredSegments ? packet.attachments.size() : 0;
+  };
+  const std::string job_id = SubmitNight(2);
+  while (GetStatus(job_id).at("state") != "committed") EXPECT_EQ(packet_count, 0);
+  FinishNight(job_id);
+  EXPECT_EQ(packet_count, 4);
+  EXPECT_EQ(CountSnapshots(), 8);
+  CallLeader(&Coordinator::DeleteVersions, "m", 1, 2);
+  simulator.RunFor(10s);
+  EXPECT_EQ(CountSnapshots(), 0);
+}
+
+// The disk is lost at each moment of a night, and its worker returns at once or after the night.
+TEST_F(CachedNightTest, ADiskThatIsLostDuringANightCostsNoCachedDay) {
+  scenario.max_task_delay = 20ms;
+  StartCluster(6);
+  FinishNight(SubmitNight(1));
+  for (int night = 2; night < 22; ++night) {
+    SCOPED_TRACE(night);
+    const std::string job_id = SubmitNight(night);
+    simulator.RunFor((night - 2) / 2 * 60ms);
+    const std::string name = fmt::format("worker-{}", 1 + night % 5);
+    CrashNode(name);
+    cluster->nodes.at(name).disk.Erase();
+    if (night % 2 == 0) cluster->StartProcess(name);
+    // A snapshot that is lost after ingest leaves the previous night's copy.
+    EXPECT_GE(FinishNight(job_id), 3) << status.dump();
+    if (night % 2 != 0) cluster->StartProcess(name);
+    simulator.RunFor(10s);
+  }
+}
+
+}  // namespace
+}  // namespace dsgd
