@@ -4,7 +4,8 @@
 Each WORKER_DIRECTORY has a worker's `log` (with SPDLOG_LEVEL=debug) and the output of
 sample_machine.py in `samples`. The machines' clocks must agree.
 
-A phase starts when the previous one has ended on all workers. The columns 50%, 90% and Last are the
+A phase starts when the previous one has ended on all workers, or when the leader starts its pass.
+So a late worker's pass may overlap the next phases. The columns 50%, 90% and Last are the
 seconds until that share of the workers had finished their own work. The shares that follow are
 means over all cores of all machines, until the 90%:
   Compute  the worker's user time         Kernel  its system time: page faults and sockets
@@ -103,12 +104,16 @@ def list_phases(
                 name, finish_time = match[1], time - float(match[2]) + float(match[3])
             elif step := next((key for key in STEP_NAMES if message.startswith(key)), None):
                 indices = [index for pass_start, index in pass_starts if pass_start <= time]
+                indices += re.findall(r"^finished the pass (\d+)", message)  # It may be late.
                 name = " ".join([STEP_NAMES[step], *indices[-1:]])
             else:
                 continue
             phase = phases.setdefault(name, Phase())
             phase.end = max(phase.end, time)
             phase.finish_times[machine] = finish_time
+    for time, index in pass_starts:
+        if previous := phases.get(f"Pass {int(index) - 1}"):
+            previous.end = min(previous.end, time)
     return sorted(phases.items(), key=lambda item: item[1].end)
 
 

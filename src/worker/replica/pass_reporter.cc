@@ -45,7 +45,7 @@ void PassReporter::RecordVisits(uint32_t index, const proto::job::StripeEntry& e
 }
 
 void PassReporter::FinishPass(const PassReport& report) {
-  spdlog::debug("finished the pass on segment {}", data_.segment);
+  spdlog::debug("finished the pass {} on segment {}", pass_, data_.segment);
   statistics_ = Buffer::CopyFrom(report.statistics);
   uint64_t digest = HashBytes(statistics_->data(), statistics_->size());
   for (size_t index = 0; index < ledger_.size(); ++index) {
