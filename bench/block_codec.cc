@@ -36,13 +36,13 @@ void ReportCounters(benchmark::State& state, const BlockTable& table) {
 void Pack(benchmark::State& state) {
   const UnpackedBlockTable unpacked = GenerateTable(state);
   BlockTable table;
-  while (state.KeepRunning()) table = PackBlocks(unpacked, GetValueSpacing(1));
+  while (state.KeepRunning()) table = PackBlocks(unpacked, {GetValueSpacing(1)});
   ReportCounters(state, table);
 }
 
 void Decode(benchmark::State& state) {
   const UnpackedBlockTable unpacked = GenerateTable(state);
-  const BlockTable table = PackBlocks(unpacked, GetValueSpacing(1));
+  const BlockTable table = PackBlocks(unpacked, {GetValueSpacing(1)});
   while (state.KeepRunning()) {
     for (uint32_t column = 0; column + 1 < unpacked.offsets.size(); ++column) {
       benchmark::DoNotOptimize(table.DecodeBlock(column).begin());

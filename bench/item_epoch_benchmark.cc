@@ -61,7 +61,7 @@ class LargeVisits {
         table.offsets.push_back(entries.size());
       }
       table.entries = Buffer::FromVector(std::move(entries));
-      data_[stripe].training = PackBlocks(table, /*value_spacing=*/0.125F);
+      data_[stripe].training = PackBlocks(table, {.spacing = 0.125F});
       StripeRows rows{.users = Buffer(nullptr, blocks[stripe].user_rows,
                                       LargeStripes::kStripeUserCount * kLayout.row_bytes)};
       epoch_.BeginStripe(CreateIdentity(), rows);

@@ -134,7 +134,7 @@ TEST(WireDecoderTest, BlockTable) {
   const std::vector<BlockTable> valid = {
       PackBlocks(GenerateBlocks({2, 3, 1000, 100000}, draw_star, random)),
       PackBlocks(GenerateBlocks({2, 300, 100, 100}, draw_float, random)),
-      PackBlocks(GenerateBlocks({2, 2500, 100, 1000}, draw_float, random), 16),
+      PackBlocks(GenerateBlocks({2, 2500, 100, 1000}, draw_float, random), {16}),
       PackBlocks(GenerateBlocks({2, 2500, 100, 1000}, draw_float, random))};
   RunMutations(20000, [&](Mutator& mutator) {
     const BlockTable& source = valid[mutator.DrawIndex(valid.size())];

@@ -257,7 +257,7 @@ ItemPositions LocateItems(const SegmentItems& items, const SegmentRoutes& routes
 
 SortedBlocks SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositions& items,
                         const std::function<void(std::span<float>)>& convert_values,
-                        float value_spacing, Executor& executor) {
+                        ValueRounding rounding, Executor& executor) {
   const uint32_t* const positions = items.positions.data();
   const uint32_t index_bits = items.index_bits;
   std::vector<UserRange> ranges = DivideUsers(ratings);
@@ -281,7 +281,7 @@ SortedBlocks SortBlocks(std::span<const std::span<ItemValue>> ratings, const Ite
           for (size_t index = 0; index < size; ++index) ++counts[chunk.items[index] >> index_bits];
         });
   });
-  coder.ChooseCoding(value_spacing);
+  coder.ChooseCoding(rounding);
   const RecordLayout layout = {
       index_bits, static_cast<uint32_t>(std::bit_width(ratings.size() - 1)), coder.GetCodeBits()};
   return (layout.IsWide() ? PackRatings<WideRecord>

@@ -9,6 +9,7 @@
 #include "ingest/shuffle/item_routes.h"
 #include "ingest/shuffle/segment_items.h"
 #include "model/blocks/block_table.h"
+#include "model/blocks/value_coder.h"
 
 namespace dsgd::shuffle {
 
@@ -32,9 +33,9 @@ struct SortedBlocks {
 
 // Packs `ratings`, which are by user index and are overwritten, with the values that
 // `convert_values` makes of theirs. A user's items are distinct. It drops the ratings of items
-// without a row. `value_spacing` is as in ValueCoder.
+// without a row.
 SortedBlocks SortBlocks(std::span<const std::span<ItemValue>> ratings, const ItemPositions& items,
                         const std::function<void(std::span<float>)>& convert_values,
-                        float value_spacing, Executor& executor);
+                        ValueRounding rounding, Executor& executor);
 
 }  // namespace dsgd::shuffle

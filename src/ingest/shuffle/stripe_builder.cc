@@ -78,7 +78,8 @@ SortedBlocks BuildBlocks(StripeGroups& groups, const std::vector<GroupUser>& use
           ? GetValueSpacing(summary.value_stddev, GetTraits(context.objective).value_fraction_bits)
           : 0;
   SortedBlocks result =
-      SortBlocks(ratings, context.items, convert_values, spacing, context.executor);
+      SortBlocks(ratings, context.items, convert_values,
+                 {spacing, GetTraits(context.objective).has_logarithmic_values}, context.executor);
   for (RatingGroup& group : groups) group.*role = {};
   return result;
 }

@@ -144,7 +144,7 @@ float GetValueSpacing(double value_stddev, int fraction_bits) {
   return std::isnormal(spacing) ? spacing : 0;
 }
 
-BlockTable PackBlocks(const UnpackedBlockTable& table, float value_spacing) {
+BlockTable PackBlocks(const UnpackedBlockTable& table, ValueRounding rounding) {
   if (table.offsets.empty()) return {};
   const size_t column_count = table.offsets.size() - 1;
   const auto visit_block = [&](size_t column, const auto& visit) {
@@ -162,7 +162,7 @@ BlockTable PackBlocks(const UnpackedBlockTable& table, float value_spacing) {
       coder.CountValues({&value, 1});
     });
   }
-  coder.ChooseCoding(value_spacing);
+  coder.ChooseCoding(rounding);
   const RecordLayout layout = {CountBits(item_union), CountBits(user_union), coder.GetCodeBits()};
   BlockTableWriter writer(layout, table.offsets.back(), column_count);
   std::vector<WideRecord> records;

@@ -56,7 +56,7 @@ struct UnpackedBlockTable {
 // of two of at most 2^-fraction_bits of it.
 float GetValueSpacing(double value_stddev, int fraction_bits = 8);
 
-// `value_spacing` is as in ValueCoder. The result depends only on the arguments.
-BlockTable PackBlocks(const UnpackedBlockTable& table, float value_spacing = 0);
+// The result depends only on the arguments.
+BlockTable PackBlocks(const UnpackedBlockTable& table, ValueRounding rounding = {});
 
 }  // namespace dsgd

@@ -183,18 +183,21 @@ class BlockDecoder {
     const ValueCoding coding = block_.coding;
     const size_t level_count =
         coding.kind == ValueCoding::Kind::kLevels ? size_t{1} << coding.code_bits : 0;
-    if (level_count > kWordLaneCount) {
+    if (level_count > size_t{2} * kWordLaneCount) {
       // Scalar loads are faster than a gather on AMD cores.
 #pragma GCC unroll 8
       for (uint32_t index = 0; index < count; ++index) values_[index] = levels[codes_[index]];
       return;
     }
-    const auto few_levels = hn::LoadN(kFloats, levels, level_count);
+    const size_t lower_count = std::min<size_t>(level_count, kWordLaneCount);
+    const auto lower_levels = hn::LoadN(kFloats, levels, lower_count);
+    const auto upper_levels = hn::LoadN(kFloats, levels + lower_count, level_count - lower_count);
     for (uint32_t index = 0; index < count; index += kWordLaneCount) {
       const auto codes = hn::BitCast(kIntegers, hn::Load(kWords, &codes_[index]));
       auto values = hn::BitCast(kFloats, codes);
       if (level_count > 0) {
-        values = hn::TableLookupLanes(few_levels, hn::IndicesFromVec(kFloats, codes));
+        values = hn::TwoTablesLookupLanes(kFloats, lower_levels, upper_levels,
+                                          hn::IndicesFromVec(kFloats, codes));
       } else if (coding.kind == ValueCoding::Kind::kGrid) {
         values =
             hn::Add(hn::Mul(hn::ConvertTo(kFloats, codes), hn::Set(kFloats, coding.grid_spacing)),

@@ -9,14 +9,31 @@
 namespace dsgd {
 namespace {
 
-// Returns the multiple of the spacing that represents `value`. Only 0 becomes 0.
-int64_t RoundToGrid(float value, double inverse_spacing) {
-  const double scaled = value * inverse_spacing;
-  const auto nearest = static_cast<int64_t>(scaled + std::copysign(0.5, scaled));
-  return nearest != 0 ? nearest : int{value > 0} - int{value < 0};
+// A logarithmic grid has every multiple of the spacing up to this, and then four per power of two.
+constexpr int32_t kMaxLinearIndex = 8;
+constexpr int kGridIndexShift = 21;
+constexpr int32_t kGridIndexBias =
+    (std::bit_cast<int32_t>(float{kMaxLinearIndex}) >> kGridIndexShift) - kMaxLinearIndex;
+
+// Returns the multiple of the spacing that has `index` in a logarithmic grid.
+float GetLogarithmicMultiple(int32_t index) {
+  if (std::abs(index) <= kMaxLinearIndex) return static_cast<float>(index);
+  return std::copysign(std::bit_cast<float>((std::abs(index) + kGridIndexBias) << kGridIndexShift),
+                       static_cast<float>(index));
 }
 
 }  // namespace
+
+// Only 0 has the index 0.
+inline int64_t ValueCoder::GetGridIndex(float value) const {
+  const double multiple = std::abs(value) * inverse_spacing_;
+  int64_t index = std::max<int64_t>(static_cast<int64_t>(2 * multiple + 1) / 2, int{value != 0});
+  if (is_logarithmic_ && index > kMaxLinearIndex) {
+    const auto bits = std::bit_cast<int32_t>(static_cast<float>(multiple));
+    index = ((bits + (1 << (kGridIndexShift - 1))) >> kGridIndexShift) - kGridIndexBias;
+  }
+  return value < 0 ? -index : index;
+}
 
 size_t ValueCoder::FindSlot(float value) const {
   const auto bits = std::bit_cast<uint32_t>(value);
@@ -54,7 +71,7 @@ void ValueCoder::CountValues(std::span<const float> values) {
   }
 }
 
-void ValueCoder::ChooseCoding(float value_spacing) {
+void ValueCoder::ChooseCoding(ValueRounding rounding) {
   if (!HasTooManyLevels()) {
     // Frequent levels get short codes.
     std::ranges::sort(levels_, std::greater(), [this](float level) {
@@ -69,24 +86,32 @@ void ValueCoder::ChooseCoding(float value_spacing) {
   }
   // With a wider range, rounding would save little.
   const double range = double{max_value_} - min_value_;
-  if (!(range < std::ldexp(double{value_spacing}, kMaxGridBits - 1)) ||
+  if (!(range < std::ldexp(double{rounding.spacing}, kMaxGridBits - 1)) ||
       std::max(-min_value_, max_value_) > std::numeric_limits<float>::max() / 4) {
     return;
   }
-  inverse_spacing_ = 1 / double{value_spacing};
-  first_multiple_ = RoundToGrid(min_value_, inverse_spacing_);
-  const auto max_code =
-      static_cast<uint64_t>(RoundToGrid(max_value_, inverse_spacing_) - first_multiple_);
-  coding_ = {ValueCoding::Kind::kGrid, static_cast<uint32_t>(std::bit_width(max_code)),
-             static_cast<float>(first_multiple_) * value_spacing, value_spacing};
+  inverse_spacing_ = 1 / double{rounding.spacing};
+  is_logarithmic_ = rounding.is_logarithmic;
+  first_index_ = GetGridIndex(min_value_);
+  const auto max_code = static_cast<uint64_t>(GetGridIndex(max_value_) - first_index_);
+  const auto code_bits = static_cast<uint32_t>(std::bit_width(max_code));
+  if (!is_logarithmic_) {
+    coding_ = {ValueCoding::Kind::kGrid, code_bits,
+               static_cast<float>(first_index_) * rounding.spacing, rounding.spacing};
+    return;
+  }
+  coding_ = {ValueCoding::Kind::kLevels, code_bits};
+  levels_.resize(max_code + 1);
+  for (auto index = static_cast<int32_t>(first_index_); float& level : levels_)
+    level = GetLogarithmicMultiple(index++) * rounding.spacing;
 }
 
 void ValueCoder::ComputeCodes(std::span<const float> values, uint32_t* codes) const {
-  if (coding_.kind == ValueCoding::Kind::kLevels) {
-    for (const float value : values) *codes++ = slots_[FindSlot(value)].count_or_code;
-  } else if (coding_.kind == ValueCoding::Kind::kGrid) {
+  if (inverse_spacing_ > 0) {
     for (const float value : values)
-      *codes++ = static_cast<uint32_t>(RoundToGrid(value, inverse_spacing_) - first_multiple_);
+      *codes++ = static_cast<uint32_t>(GetGridIndex(value) - first_index_);
+  } else if (coding_.kind == ValueCoding::Kind::kLevels) {
+    for (const float value : values) *codes++ = slots_[FindSlot(value)].count_or_code;
   } else {
     for (const float value : values) *codes++ = std::bit_cast<uint32_t>(value);
   }

@@ -11,15 +11,19 @@
 
 namespace dsgd {
 
+// How the values of a table are rounded if more than 4,096 are distinct. They keep their sign.
+struct ValueRounding {
+  float spacing = 0;  // A power of two, of which they become multiples. With 0 they stay exact.
+  bool is_logarithmic = false;  // Whether those multiples have only three significant bits.
+};
+
 // The coding depends only on the multiset of counted values, which are finite.
 class ValueCoder {
  public:
   void CountValues(std::span<const float> values);
 
-  // Follows the last CountValues. Values are exact if at most 4,096 are distinct, or if
-  // `value_spacing` is 0. Otherwise they may be rounded to the nearest multiple of `value_spacing`,
-  // a power of two, that has their sign.
-  void ChooseCoding(float value_spacing);
+  // Follows the last CountValues.
+  void ChooseCoding(ValueRounding rounding);
 
   // The following need a coding.
   uint32_t GetCodeBits() const { return coding_.code_bits; }
@@ -40,6 +44,7 @@ class ValueCoder {
 
   bool HasTooManyLevels() const { return levels_.size() > size_t{1} << kMaxLevelBits; }
   size_t FindSlot(float value) const;
+  int64_t GetGridIndex(float value) const;
 
   std::vector<Slot> slots_{size_t{1} << kSlotBits};
   std::vector<float> levels_;
@@ -47,7 +52,8 @@ class ValueCoder {
   float max_value_ = std::numeric_limits<float>::lowest();
   ValueCoding coding_;
   double inverse_spacing_ = 0;
-  int64_t first_multiple_ = 0;
+  bool is_logarithmic_ = false;
+  int64_t first_index_ = 0;  // The grid index of the code 0.
 };
 
 }  // namespace dsgd

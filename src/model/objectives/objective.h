@@ -41,6 +41,7 @@ struct ObjectiveTraits {
   bool clips_outliers;
   // Continuous training values are rounded to 2^-value_fraction_bits of their standard deviation.
   int value_fraction_bits;
+  bool has_logarithmic_values;  // They are weights, of which only the relative error matters.
   // The typical packed size of a compact item row, for the cost model.
   double packed_bits_per_factor;
   double packed_state_bytes;

@@ -17,6 +17,7 @@ class PlaysObjective final : public ObjectiveDefinition {
 
       .clips_outliers = false,
       .value_fraction_bits = 3,
+      .has_logarithmic_values = true,
       .packed_bits_per_factor = 4.5,
       .packed_state_bytes = 9};
 

@@ -17,6 +17,7 @@ class RatingsObjective final : public ObjectiveDefinition {
 
       .clips_outliers = true,
       .value_fraction_bits = 8,
+      .has_logarithmic_values = false,
       .packed_bits_per_factor = 6.8,
       .packed_state_bytes = 17};
 

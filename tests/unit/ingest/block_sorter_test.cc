@@ -37,7 +37,7 @@ TEST(BlockSorterTest, SortsNarrowAndWideRecordsAndDropsItemsWithoutARow) {
     };
     const SortedBlocks blocks =
         SortBlocks(std::vector<std::span<ItemValue>>(ratings.begin(), ratings.end()), items,
-                   negate_values, /*value_spacing=*/0, pool);
+                   negate_values, /*rounding=*/{}, pool);
     decltype(expected) actual;
     for (uint32_t column = 0; column < kColumnCount; ++column) {
       VisitRatings(blocks.table.DecodeBlock(column),

@@ -115,7 +115,7 @@ TEST_F(BlockTableTest, GivesShortCodesToTheFrequentLevelsOfAHeavyTail) {
 
 TEST_F(BlockTableTest, KeepsUpTo4096LevelsExactDespiteASpacing) {
   const auto unpacked = GenerateBlocks({4, 20000, 1000, 1000}, CreateLevelSource(4096), random_);
-  ExpectSameEntries(unpacked, PackBlocks(unpacked, 1));
+  ExpectSameEntries(unpacked, PackBlocks(unpacked, {1}));
 }
 
 TEST_F(BlockTableTest, RoundsContinuousValuesToTheGridAndKeepsTheirSign) {
@@ -125,7 +125,7 @@ TEST_F(BlockTableTest, RoundsContinuousValuesToTheGridAndKeepsTheirSign) {
     const float spacing = GetValueSpacing(stddev);
     EXPECT_LE(spacing, stddev / 256);
     const Ratings exact = ListRatings(PackBlocks(unpacked));
-    const BlockTable table = PackBlocks(unpacked, spacing);
+    const BlockTable table = PackBlocks(unpacked, {spacing});
     Ratings expected = exact;
     for (auto& [item, user, value] : expected) {
       value = std::copysign(std::max(1.F, std::round(std::abs(value) / spacing)), value) * spacing;
@@ -138,9 +138,30 @@ TEST_F(BlockTableTest, RoundsContinuousValuesToTheGridAndKeepsTheirSign) {
   }
 }
 
+TEST_F(BlockTableTest, LogarithmicGridKeepsThreeSignificantBitsAndTheSign) {
+  constexpr float kSpacing = 1.0F / 32;
+  for (const auto& [mean, stddev] : {std::pair(0.F, 1.F), {1.F, 0.1F}, {-2.F, 0.3F}, {0.F, 1e4F}}) {
+    const auto unpacked =
+        GenerateBlocks({2, 10000, 500, 500}, CreateNormalSource(mean, stddev), random_);
+    const BlockTable table = PackBlocks(unpacked, {.spacing = kSpacing, .is_logarithmic = true});
+    table.ValidateLayout(2);
+    EXPECT_LT(table.entries.size(), PackBlocks(unpacked, {kSpacing}).entries.size());
+    Ratings expected = ListRatings(PackBlocks(unpacked));
+    for (auto& [item, user, value] : expected) {
+      const float spacing = std::max(kSpacing, std::ldexp(0.25F, std::ilogb(value)));
+      value = std::copysign(std::max(1.F, std::round(std::abs(value) / spacing)), value) * spacing;
+    }
+    hwy::SetSupportedTargetsForTest(0);
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      EXPECT_TRUE(ListRatings(table) == expected) << hwy::TargetName(target) << ", mean " << mean;
+    }
+  }
+}
+
 TEST_F(BlockTableTest, KeepsValuesExactIfTheirRangeExceedsTheGrid) {
   const auto unpacked = GenerateBlocks({2, 10000, 500, 500}, CreateNormalSource(0, 1e9), random_);
-  ExpectSameEntries(unpacked, PackBlocks(unpacked, 1));
+  ExpectSameEntries(unpacked, PackBlocks(unpacked, {1}));
 }
 
 TEST_F(BlockTableTest, TakesAtMostFourBytesPerRatingAtScale) {
@@ -148,7 +169,7 @@ TEST_F(BlockTableTest, TakesAtMostFourBytesPerRatingAtScale) {
     const auto compute_bytes = [&](const std::function<float()>& draw_value) {
       const auto unpacked =
           GenerateBlocks({2, rating_count, 200'000, rating_count / 2}, draw_value, random_);
-      return static_cast<double>(PackBlocks(unpacked, GetValueSpacing(1)).entries.size()) /
+      return static_cast<double>(PackBlocks(unpacked, {GetValueSpacing(1)}).entries.size()) /
              (2.0 * rating_count);
     };
     EXPECT_LT(compute_bytes(CreateLevelSource(5)), 2.95);
