@@ -9,7 +9,7 @@ A worker with a notice sets `is_leaving` in its heartbeats. It is then draining 
 service. Its copies do not count toward a commit. The repair and the placement planner choose the targets, in stages:
 
 1. A first staying copy of each version's shards, newest version first, and then of checkpoints.
-2. Second copies of versions, newest first, between nodes that have no first copy to send or receive. During both stages no other copy starts, and a job starts no attempt, pass or slot move,
+2. Second copies of versions, newest first, from nodes that have no first copy to send, and not beside a target's last first ones. During both stages a copy waits for a sender with a free link, no other copy starts, and a job starts no attempt, pass or slot move,
    unless a target has stalled.
 3. Third copies, and the segments, which can be recomputed. Those get their second replicas after all have a first, and so on.
 
@@ -42,17 +42,36 @@ largest jobs adds 44 s at 150 MB/s if the worker sent all of it; the two other h
 
 ## Half of 64 workers
 
-`LargeHandoverTest` simulates two versions of 137 GB in 2,112 shards each, with uplinks of 150 MB/s and unlimited downlinks. The rows with three figures are three seeds.
+`LargeHandoverTest` simulates two versions of 137 GB in 2,112 shards each, with links of 150 MB/s. The first schedules were measured with unlimited downlinks; three figures are three seeds.
 
 | Schedule | The newest version's shards with one staying copy after 30 s |
 |---|---|
 | No second copy before the last first one | 704, 737, 962 |
 | Second copies between nodes without first ones | 340, 458, 438 |
-| The same, with 256 MiB instead of 128 in flight per target (chosen; another draw of workers) | 97, and none after 45 s; 271 in Clang's build, whose random draws differ |
-| 256 MiB, and second copies beside a target's last first ones | 96, 137, 163; not chosen, since the simulation omits the downlink that they would share |
+| The same, with 256 MiB instead of 128 in flight per target (another draw of workers) | 97, and none after 45 s; 271 in Clang's build, whose random draws differ |
+| 256 MiB, and second copies beside a target's last first ones | 96, 137, 163 |
 | 512 MiB | 59, 420, 196, and first copies end later |
 
-So two copies within 30 s remain out of reach. A target's replications queue behind the few holders of a run of leaving workers. The leader would have to assign each copy to a sender with a free link.
+A target's replications queued behind the few holders of a run of leaving workers. So the leader now bounds what each sender has in flight, as it does for a target. A target skips the copies whose senders are busy,
+and a sender that becomes free goes to the most urgent copy that waits for it. It prefers leaving senders, and among those the one with the fewest first copies. One target counts for at most half of a sender's link, so a stalled one blocks no other.
+
+With downlinks of 150 MB/s too, the earlier schedule was much worse than recorded above, and lost shards. Twelve seeds each:
+
+| Schedule | Last first copy | Shards without a staying copy after 30 s | The newest version's with one |
+|---|---|---|---|
+| The earlier one | 29 to 44 s | 0 to 91 | 430 to 941 |
+| With the least loaded source for each copy | 19 to 45 s | 0 to 27 | 102 to 860 |
+| With a bound per sender, 4 shards in flight | 20 to 34 s | 0 to 15 | 0 to 478 |
+| 3 shards | 19 to 31 s | 0 to 2 | 3 to 432 |
+| **2 shards (64 MiB, and at least two copies)** | 19 to 25 s | 0 | 0 to 44; 0 to 21 in twelve other draws |
+| 3 shards, and no older version's second copy while the newest waits | 20 to 30 s | 0 | 4 to 439 |
+| 3 shards, and second copies beside the last first ones | 20 to 31 s | 0 to 2 | 2 to 419 |
+
+The simulated link rounds in favour of two streams, by about 8%. On links that are 7% slower, two shards still left only 1 to 145. If every disk operation takes 60 ms, two left 20 to 424 and three 25 to 728, against 513 to 989 before.
+Real links were not measured.
+
+Up to 1% remain after 30 s, and none after 40. A linear program over the uplinks of 200 draws always finds a complete schedule, but a long run of leaving workers needs 28.7 s of the 30, and it lets
+first copies end that late too. Finishing those early is worth more.
 
 ## Measurements
 

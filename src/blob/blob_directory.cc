@@ -194,7 +194,9 @@ class BlobDirectory::State {
 
   EventLoop& loop_;
   MembershipView& membership_;
-  BlobOrders orders_{loop_, membership_};
+  BlobOrders orders_{loop_, membership_, [this](const Digest& digest) {
+                       return repair_.OrderHandoverSenders(locations_.ListHolders(digest));
+                     }};
   InventoryCollector collector_{membership_};
   BlobIndex index_{
       loop_, [this](const Digest& digest, BlobEntry& blob) { references_.Review(digest, blob); }};

@@ -9,17 +9,26 @@
 namespace dsgd {
 namespace {
 
-// Per target node. A replication starts while both are below their limit.
+// Per target node. A replication starts while both are below their
+// limit.
 constexpr size_t kMaxActiveReplications = 32;
 constexpr uint64_t kMaxActiveBytes = 128 << 20;
-// Few holders have the first copies to send, so a target needs further sources to fill its link.
-constexpr uint64_t kMaxActiveHandoverBytes = 256 << 20;
+// Per target and per sender. Fewer and faster replications leave less of a link to one that turns
+// out to be less urgent, but a link needs two to stay busy between them.
+constexpr uint64_t kMaxActiveHandoverBytes = 64 << 20;
+constexpr size_t kMinActiveHandoverReplications = 2;
+// A target looks past this many replications whose senders are busy.
+constexpr size_t kMaxSkippedReplications = 128;
 // A blob of this size keeps one connection busy.
 constexpr uint64_t kFullReplicationBytes = 1 << 20;
 
 constexpr std::chrono::seconds kReplicationTimeout(10);
 constexpr uint64_t kSlowestBytesPerSecond = 8 << 20;
 constexpr int kMaxTimeoutMultiplier = 64;
+
+uint64_t GetMaxActiveBytes(const NodeRecord& node, uint64_t limit) {
+  return std::min(limit, GetBlobTransferBudget(node.identity.memory_limit_bytes));
+}
 
 }  // namespace
 
@@ -46,6 +55,7 @@ void BlobOrders::AddReplication(const std::string& node, const Digest& digest, u
 
 void BlobOrders::SetMaxLevel(ReplicationPriority::Level level) {
   if (std::exchange(max_level_, level) >= level) return;
+  for (auto& [node, source] : sources_) source.waiting_targets.clear();
   for (const auto& [node, target] : targets_) ScheduleFlush(node);
 }
 
@@ -71,7 +81,7 @@ void BlobOrders::RemoveNode(const std::string& node) {
   if (!target) return;
   for (const auto& [digest, size] : target.mapped().active_sizes) {
     EndBackgroundReplication(node, digest);
-    ReleaseSource(target.mapped(), digest);
+    ReleaseSource(node, target.mapped(), digest);
   }
 }
 
@@ -81,18 +91,65 @@ const NodeRecord* BlobOrders::AssignSource(const std::string& node, const Digest
   if (entry == targets_.end() || !entry->second.active_sizes.contains(digest)) return nullptr;
   Target& target = entry->second;
   const auto assigned = target.sources.find(digest);
-  if (assigned != target.sources.end() && std::ranges::count(candidates, assigned->second) > 0)
-    return assigned->second;
-  ReleaseSource(target, digest);
+  if (assigned != target.sources.end() && std::ranges::count(candidates, assigned->second.node) > 0)
+    return assigned->second.node;
+  ReleaseSource(node, target, digest);
   if (candidates.empty()) return nullptr;
-  const NodeRecord* source =
-      std::ranges::min(candidates, {}, [this](const auto* other) { return source_counts_[other]; });
-  ++source_counts_[source];
-  return target.sources[digest] = source;
+  const NodeRecord* source = std::ranges::min(candidates, {}, [this](const auto* other) {
+    return sources_[other].load.GetReplicationCount();
+  });
+  SetSource(node, target, digest, source, target.active_sizes.at(digest));
+  return source;
 }
 
-void BlobOrders::ReleaseSource(Target& target, const Digest& digest) {
-  if (const auto source = target.sources.extract(digest)) --source_counts_.at(source.mapped());
+void BlobOrders::SetSource(const std::string& node, Target& target, const Digest& digest,
+                           const NodeRecord* source, uint64_t size) {
+  const uint64_t byte_count = std::max(
+      size, GetMaxActiveBytes(*source, kMaxActiveHandoverBytes) / kMaxActiveReplications + 1);
+  target.sources[digest] = {source, byte_count};
+  sources_[source].load.AddReplication(node, byte_count);
+}
+
+void BlobOrders::ReleaseSource(const std::string& node, Target& target, const Digest& digest) {
+  const auto assigned = target.sources.extract(digest);
+  if (!assigned) return;
+  Source& source = sources_.at(assigned.mapped().node);
+  source.load.RemoveReplication(node, assigned.mapped().byte_count);
+  if (source.waiting_targets.empty()) return;
+  freed_sources_.push_back(assigned.mapped().node);
+  PostFlush();
+}
+
+bool BlobOrders::HasFreeLink(const NodeRecord* source) {
+  return sources_[source].load.IsBelow(GetMaxActiveBytes(*source, kMaxActiveHandoverBytes));
+}
+
+bool BlobOrders::TryAssignSender(const std::string& node, Target& target, const QueueKey& key) {
+  const auto& digest = std::get<Digest>(key);
+  const NodeList senders = list_senders_(digest);
+  const auto sender =
+      std::ranges::find_if(senders, std::bind_front(&BlobOrders::HasFreeLink, this));
+  if (sender != senders.end()) {
+    SetSource(node, target, digest, *sender, target.queued.at(digest).size);
+    return true;
+  }
+  for (const NodeRecord* busy_sender : senders)
+    sources_[busy_sender].waiting_targets.emplace(key, node);
+  return senders.empty();
+}
+
+// A sender's link goes to the most urgent replication that waits for it.
+void BlobOrders::ResumeWaitingTargets() {
+  for (const NodeRecord* source : std::exchange(freed_sources_, {})) {
+    auto& waiting_targets = sources_.at(source).waiting_targets;
+    while (!waiting_targets.empty() && HasFreeLink(source)) {
+      const auto [key, node] = std::move(waiting_targets.extract(waiting_targets.begin()).value());
+      const auto target = targets_.find(node);
+      if (target == targets_.end() || !target->second.queue.contains(key)) continue;
+      unflushed_nodes_.insert(node);
+      StartReplications(node, target->second);
+    }
+  }
 }
 
 void BlobOrders::RemoveReplication(const std::string& node, const Digest& digest) {
@@ -101,7 +158,7 @@ void BlobOrders::RemoveReplication(const std::string& node, const Digest& digest
   if (const auto active = target.active_sizes.extract(digest)) {
     target.active_bytes -= active.mapped();
     EndBackgroundReplication(node, digest);
-    ReleaseSource(target, digest);
+    ReleaseSource(node, target, digest);
     target.active_first_copies.erase(digest);
     target.received_bytes.erase(digest);
     target.advanced_digests.erase(digest);
@@ -173,28 +230,46 @@ std::map<std::string, std::set<Digest>> BlobOrders::TakeStalledNodes() {
   return nodes;
 }
 
+void BlobOrders::PostFlush() {
+  if (!std::exchange(is_flush_posted_, true)) loop_.Post(scope_.Bind([this] { Flush(); }));
+}
+
 BlobOrders::Target& BlobOrders::ScheduleFlush(const std::string& node) {
-  if (unflushed_nodes_.empty()) loop_.Post(scope_.Bind([this] { Flush(); }));
+  PostFlush();
   unflushed_nodes_.insert(node);
   return targets_[node];
 }
 
 void BlobOrders::StartReplications(const std::string& node, Target& target) {
   const bool is_handover_urgent = max_level_ == ReplicationPriority::kSecondCopy;
-  const uint64_t max_bytes =
-      std::min(is_handover_urgent ? kMaxActiveHandoverBytes : kMaxActiveBytes,
-               GetBlobTransferBudget(membership_.GetNodes().at(node).identity.memory_limit_bytes));
+  const auto has_free_link = [&, &record = membership_.GetNodes().at(node)] {
+    const size_t count = target.active_sizes.size();
+    const uint64_t handover_limit =
+        count < kMinActiveHandoverReplications ? UINT64_MAX : kMaxActiveHandoverBytes;
+    return count < kMaxActiveReplications &&
+           target.active_bytes <
+               GetMaxActiveBytes(record, is_handover_urgent ? handover_limit : kMaxActiveBytes);
+  };
   if (target.active_sizes.empty()) target.last_progress = loop_.GetTime();
-  while (!target.queue.empty() && target.active_sizes.size() < kMaxActiveReplications &&
-         target.active_bytes < max_bytes) {
-    const uint64_t next_bytes = target.queued.at(std::get<Digest>(*target.queue.begin())).size;
-    if (target.active_bytes + next_bytes > target.room_bytes) break;
-    const auto& [level, position, digest] = *target.queue.begin();
-    if (level == ReplicationPriority::kFirstCopy) {
-      target.active_first_copies.insert(digest);
-    } else if (level > max_level_ || (is_handover_urgent && !target.active_first_copies.empty())) {
-      return;
+  size_t skipped_count = 0;
+  auto next = target.queue.begin();
+  while (next != target.queue.end() && has_free_link() && skipped_count < kMaxSkippedReplications) {
+    const auto [level, position, digest] = *next;
+    const uint64_t next_bytes = target.queued.at(digest).size;
+    if (target.active_bytes + next_bytes > target.room_bytes || level > max_level_) return;
+    if (is_handover_urgent) {
+      // While first copies wait for their senders, those links limit them and this one has room.
+      const bool has_last_first_copies =
+          !target.active_first_copies.empty() &&
+          std::get<0>(*target.queue.begin()) != ReplicationPriority::kFirstCopy;
+      if (has_last_first_copies) return;
+      if (!TryAssignSender(node, target, *next)) {
+        ++next;
+        ++skipped_count;
+        continue;
+      }
     }
+    if (level == ReplicationPriority::kFirstCopy) target.active_first_copies.insert(digest);
     if (level == ReplicationPriority::kBackground) {
       if (static_cast<double>(background_bytes_) >= max_background_bytes_) {
         throttled_nodes_.insert(node);
@@ -204,7 +279,7 @@ void BlobOrders::StartReplications(const std::string& node, Target& target) {
           std::min(next_bytes, kFullReplicationBytes);
     }
     const auto queued = target.queued.extract(digest);
-    target.queue.erase(target.queue.begin());
+    next = target.queue.erase(next);
     EncodeBlobKey(queued.key(), target.pending_orders.add_replicate());
     target.active_bytes += queued.mapped().size;
     target.active_sizes.emplace(queued.key(), queued.mapped().size);
@@ -212,6 +287,8 @@ void BlobOrders::StartReplications(const std::string& node, Target& target) {
 }
 
 void BlobOrders::Flush() {
+  is_flush_posted_ = false;
+  ResumeWaitingTargets();
   for (const std::string& node : std::exchange(unflushed_nodes_, {})) {
     const auto target = targets_.find(node);
     if (target == targets_.end()) continue;

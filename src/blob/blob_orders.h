@@ -1,9 +1,10 @@
 // The coordinator's orders to the nodes' blob services: it batches them, and bounds the
-// replications that are in flight to each node.
+// replications that are in flight to each node and, during an urgent handover, from each node.
 #pragma once
 
 #include <cmath>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -14,6 +15,7 @@
 #include "base/event_loop.h"
 #include "base/hash.h"
 #include "blob/blob_placement.h"
+#include "blob/source_load.h"
 #include "protocol/blob.pb.h"
 #include "protocol/membership_view.h"
 
@@ -37,7 +39,11 @@ struct ReplicationPriority {
 
 class BlobOrders {
  public:
-  BlobOrders(EventLoop& loop, MembershipView& membership) : loop_(loop), membership_(membership) {}
+  // Returns the nodes that may send a blob in a handover, the preferred one first.
+  using SenderLister = std::function<NodeList(const Digest&)>;
+
+  BlobOrders(EventLoop& loop, MembershipView& membership, SenderLister list_senders)
+      : loop_(loop), membership_(membership), list_senders_(std::move(list_senders)) {}
 
   // Returns the node's next message, which is sent when control returns to the loop.
   proto::blob::Orders& GetPendingOrders(const std::string& node);
@@ -45,7 +51,8 @@ class BlobOrders {
   // For a replication that exists, it only raises the level.
   void AddReplication(const std::string& node, const Digest& digest, uint64_t size,
                       ReplicationPriority priority);
-  // No node starts a replication of a later level, since all share the holders' links.
+  // No node starts a replication of a later level, since all share the holders' links. With
+  // kSecondCopy, a replication also waits until one of its senders has room on its link.
   void SetMaxLevel(ReplicationPriority::Level level);
   // Bounds the replications of kBackground that are in flight in the whole cluster. A small blob
   // counts as a fraction of one.
@@ -83,13 +90,23 @@ class BlobOrders {
     QueueKey key;
   };
 
+  struct AssignedSource {
+    const NodeRecord* node = nullptr;
+    uint64_t byte_count = 0;  // What the replication adds to its load.
+  };
+
+  struct Source {
+    SourceLoad load;
+    std::set<std::pair<QueueKey, std::string>> waiting_targets;  // Some may wait no longer.
+  };
+
   struct Target {
     proto::blob::Orders pending_orders;
     std::set<QueueKey> queue;  // The keys of `queued`.
     std::map<Digest, QueuedReplication> queued;
     std::map<Digest, uint64_t> active_sizes;
-    std::set<Digest> active_first_copies;  // No replication of a later level starts beside them.
-    std::map<Digest, const NodeRecord*> sources;  // Of active replications.
+    std::set<Digest> active_first_copies;
+    std::map<Digest, AssignedSource> sources;  // Of active replications.
     uint64_t active_bytes = 0;
     uint64_t room_bytes = UINT64_MAX;
     std::map<Digest, uint64_t> received_bytes;  // The maximum that an active replication reported.
@@ -99,18 +116,29 @@ class BlobOrders {
     int timeout_multiplier = 1;
   };
 
-  void ReleaseSource(Target& target, const Digest& digest);
+  bool HasFreeLink(const NodeRecord* source);
+  void SetSource(const std::string& node, Target& target, const Digest& digest,
+                 const NodeRecord* source, uint64_t size);
+  void ReleaseSource(const std::string& node, Target& target, const Digest& digest);
+  // Returns false if the replication has to wait for a sender, and then flushes `node` again once
+  // one is free.
+  bool TryAssignSender(const std::string& node, Target& target, const QueueKey& key);
+  void ResumeWaitingTargets();
   void EndBackgroundReplication(const std::string& node, const Digest& digest);
   void ResumeBackgroundReplications();
+  void PostFlush();
   Target& ScheduleFlush(const std::string& node);
   void StartReplications(const std::string& node, Target& target);
   void Flush();
 
   EventLoop& loop_;
   MembershipView& membership_;
+  const SenderLister list_senders_;
   std::map<std::string, Target> targets_;
-  std::map<const NodeRecord*, size_t> source_counts_;  // Of all Target::sources.
+  std::map<const NodeRecord*, Source> sources_;
+  NodeList freed_sources_;  // Since the last flush.
   std::set<std::string> unflushed_nodes_;
+  bool is_flush_posted_ = false;
   int64_t replication_count_ = 0;
   ReplicationPriority::Level max_level_ = ReplicationPriority::kBackground;
   // The limit, and what each replication in flight counts toward it, in bytes.

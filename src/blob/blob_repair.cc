@@ -139,6 +139,17 @@ void BlobRepair::ExcludeFirstCopySenders(NodeList& holders) const {
   });
 }
 
+// A staying holder may be the only sender of other shards, and so may one with many first copies.
+NodeList BlobRepair::OrderHandoverSenders(NodeList holders) const {
+  ExcludeFirstCopySenders(holders);
+  std::ranges::stable_sort(holders, {}, [this](const NodeRecord* node) {
+    const auto count = first_copy_counts_.find(node);
+    return std::tuple(!node->fault.empty(), !node->is_leaving,
+                      count == first_copy_counts_.end() ? 0 : count->second);
+  });
+  return holders;
+}
+
 void BlobRepair::SetFirstCopyHolders(const Digest& digest, NodeList holders) {
   if (const auto previous = first_copy_holders_.extract(digest)) {
     for (const NodeRecord* node : previous.mapped()) {

@@ -47,6 +47,8 @@ class BlobRepair {
   }
   // Removes from `holders` those that have first copies to send, if the blob has another source.
   void ExcludeFirstCopySenders(NodeList& holders) const;
+  // Returns the result of BlobOrders::SenderLister for a blob with these `holders`.
+  NodeList OrderHandoverSenders(NodeList holders) const;
   // As BlobDirectory::CountToleratedFailures.
   size_t CountToleratedFailures() const;
 

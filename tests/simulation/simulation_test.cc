@@ -268,6 +268,7 @@ struct PlantedCase {
   const char* expected_violation;  // A regular expression.
   std::function<void(Scenario&)> change_scenario;
   std::function<void(Script&)> run_script;
+  const char* lesser_violation = nullptr;  // The search continues after a seed that starts with it.
 };
 
 void PrintTo(const PlantedCase& planted, std::ostream* stream) { *stream << planted.name; }
@@ -282,6 +283,9 @@ TEST_P(PlantedBugs, AreCaught) {
     const SimulationRecord record = RunSimulation(options);
     if (record.violations.empty()) continue;
     fmt::print("seed {}: {}\n", seed, record.violations.front());
+    if (planted.lesser_violation != nullptr &&
+        record.violations.front().starts_with(planted.lesser_violation))
+      continue;
     EXPECT_THAT(record.violations.front(), testing::ContainsRegex(planted.expected_violation));
     options.bug = PlantedBug::kNone;
     EXPECT_THAT(RunSimulation(options).violations, testing::IsEmpty());
@@ -345,9 +349,9 @@ INSTANTIATE_TEST_SUITE_P(
                     "^P2: a version commits with 0 durable copies"},
         PlantedCase{"NoLease", PlantedBug::kNoLease, "^P5: .* after it last heard a leader",
                     UseOneLongPass, CutOffWorkersAtTheFirstEvent<&SimulatedCluster::on_progress>},
-        PlantedCase{"NoDigestComparison", PlantedBug::kNoDigestComparison,
-                    "^P6: the (model|rmse)|diverged",
-                    ReplaceFaults({{FaultKind::kRowBitFlip, Trigger::kMidPass}})},
+        PlantedCase{
+            "NoDigestComparison", PlantedBug::kNoDigestComparison, "^P6: the model|diverged",
+            ReplaceFaults({{FaultKind::kRowBitFlip, Trigger::kMidPass}}), nullptr, "P6: the rmse"},
         PlantedCase{"NoTermCheck", PlantedBug::kNoTermCheck, "^P[1235]",
                     ReplaceFaults({{FaultKind::kStaleLeader, Trigger::kBarrier}})}),
     testing::PrintToStringParamName());

@@ -17,3 +17,7 @@ A pass or an ingest that is running continues beside the handover: pausing it wo
 
 **Tests.** `tests/unit/coordinator/handover_order_test.cc`, `tests/simulation/handover_test.cc` and `tests/cluster/test_handover.py`. `OneWorkerLeavesThreeCopiesBehind` replaces the test that a restart
 copies nothing. The job of `HalfOfTheWorkersHandOverSegmentsAndACheckpoint` has 80 epochs instead of 60, since in one seed it ended before the third stage did.
+
+**Later.** With half of 64 workers leaving, targets waited for busy senders while other links were idle. [The leader now assigns the senders](../../design/handover.md#half-of-64-workers).
+Three simulations had been weakened because Clang's builds drew other random numbers. The cause was one product of two draws in the simulated network, whose operands the compilers evaluate in opposite orders.
+GCC and Clang now catch all nine planted bugs at the same seeds, with the same messages.

@@ -27,7 +27,9 @@ struct SimulatedLinks {
     if (max_bulk_delay > max_delay && (channel == Channel::kRepair || channel == Channel::kBlobs)) {
       return simulator.DrawDuration(max_bulk_delay);
     }
-    return simulator.DrawDuration(max_delay) * (simulator.DrawBool(0.02) ? 20 : 1);
+    // Compilers evaluate the operands of one expression in different orders.
+    const int factor = simulator.DrawBool(0.02) ? 20 : 1;
+    return simulator.DrawDuration(max_delay) * factor;
   }
 
   Simulator& simulator;
@@ -38,6 +40,8 @@ struct SimulatedLinks {
   std::map<Address, Duration> send_delays;   // Added to every packet of a sender.
   // By sender, in bytes per second. Its streams of Channel::kBlobs share that rate equally.
   std::map<Address, uint64_t> blob_send_rates;
+  // The same by receiver, for the streams of those senders. A stream has the lower of its shares.
+  std::map<Address, uint64_t> blob_receive_rates;
   // By (sender, receiver). A larger packet stalls its stream, as with a wrong MTU.
   std::map<std::pair<Address, Address>, uint64_t> max_packet_bytes;
   // The time that a node needs to send or receive a small packet. It handles one at a time, so more
@@ -159,6 +163,22 @@ class SimulatedNetwork : public Network {
     links_.simulator.Schedule(time, streams_.at(key).scope.Bind([this, key] { Deliver(key); }));
   }
 
+  uint64_t ComputeBlobBytesPerInterval(const Address& peer) const {
+    constexpr uint64_t kIntervalsPerSecond = std::chrono::seconds(1) / kRetryInterval;
+    const uint64_t stream_count = std::ranges::count_if(streams_, [](const auto& entry) {
+      return entry.first.first == Channel::kBlobs && !entry.second.queue.empty();
+    });
+    const uint64_t byte_count =
+        links_.blob_send_rates.at(address_) / kIntervalsPerSecond / stream_count;
+    const auto rate = links_.blob_receive_rates.find(peer);
+    if (rate == links_.blob_receive_rates.end()) return byte_count;
+    const uint64_t sender_count = std::ranges::count_if(links_.endpoints, [&](const auto& entry) {
+      const auto stream = entry.second->streams_.find({Channel::kBlobs, peer});
+      return stream != entry.second->streams_.end() && !stream->second.queue.empty();
+    });
+    return std::min(byte_count, rate->second / kIntervalsPerSecond / sender_count);
+  }
+
   // A malformed packet ends the test with the receiver's exception.
   void Deliver(const StreamKey& key) {
     const auto& [channel, peer] = key;
@@ -175,11 +195,7 @@ class SimulatedNetwork : public Network {
     if (limit != links_.max_packet_bytes.end() && next->byte_count > limit->second)
       return ScheduleDelivery(key, process_.GetTime() + kRetryInterval);
     if (channel == Channel::kBlobs && links_.blob_send_rates.contains(address_)) {
-      const uint64_t stream_count = std::ranges::count_if(streams_, [](const auto& entry) {
-        return entry.first.first == Channel::kBlobs && !entry.second.queue.empty();
-      });
-      stream.partial_packet_size += links_.blob_send_rates.at(address_) /
-                                    (std::chrono::seconds(1) / kRetryInterval) / stream_count;
+      stream.partial_packet_size += ComputeBlobBytesPerInterval(peer);
       stream.progressed_at = process_.GetTime();
       if (stream.partial_packet_size < next->byte_count)
         return ScheduleDelivery(key, process_.GetTime() + kRetryInterval);

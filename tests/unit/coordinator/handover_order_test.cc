@@ -4,7 +4,10 @@
 
 #include <algorithm>
 
+#include "base/proto.h"
 #include "coordinator/run/segment_handover.h"
+#include "protocol/blob.pb.h"
+#include "protocol/blob_key.h"
 #include "unit/coordinator/fake_run_views.h"
 #include "unit/coordinator/storage_cluster.h"
 
@@ -95,20 +98,24 @@ TEST_F(ShardHandoverTest, NoSecondCopyCompetesWithTheLastFirstCopyForALink) {
   AnnounceDepartures();
   Address large_receiver;
   std::vector<Address> second_copy_receivers;
+  std::map<std::pair<Address, Digest>, std::set<Address>> requested_sources;
   size_t competing_count = 0;
   size_t small_packet_count = 0;
   cluster_.links.on_send = [&](const Address& sender, const Address& receiver, Channel channel,
                                Packet& packet) {
-    if (channel != Channel::kBlobs || packet.attachments.empty() || CountShards({large}, 1) == 1)
+    if (channel != Channel::kBlobs || CountShards({large}, 1) == 1) return;
+    const Digest digest = DecodeBlobKey(ParseProto<proto::blob::Transfer>(packet.header).key());
+    if (packet.attachments.empty()) {
+      requested_sources[{sender, digest}].insert(receiver);
       return;
-    const std::string_view content = packet.attachments.front().AsText();
-    if (content.starts_with('x')) large_receiver = receiver;
-    // A request that was hedged behind the large shard is answered after its first copy has
-    // arrived.
-    const Digest digest = Digest::Compute(content);
-    const bool is_second_copy =
-        CountShards({digest}, 1) == 1 &&
-        cluster_.disks.at(receiver).ReadDurableContent(digest.ToHex() + ".blob").empty();
+    }
+    if (digest == large) large_receiver = receiver;
+    // A request that waited behind the large shard is repeated at another source, and its late
+    // reply duplicates the first copy.
+    const bool is_duplicate =
+        requested_sources[{receiver, digest}].size() > 1 &&
+        !cluster_.disks.at(receiver).ReadDurableContent(digest.ToHex() + ".blob").empty();
+    const bool is_second_copy = CountShards({digest}, 1) == 1 && !is_duplicate;
     small_packet_count += std::ranges::count(small, digest);
     if (is_second_copy) second_copy_receivers.push_back(receiver);
     competing_count += is_second_copy && std::ranges::count(kLeavingWorkers, sender) > 0;
@@ -133,6 +140,15 @@ TEST_F(ShardHandoverTest, AFirstCopyThatStallsDoesNotBlockOtherRepairs) {
   EXPECT_THAT(cluster_.ListIntactCopies(other), testing::SizeIs(3));
 }
 
+TEST_F(ShardHandoverTest, ATargetThatIsCutOffLeavesTheSendersLinkToOthers) {
+  const Digests shards = AddVersion({"worker-0"}, 1);
+  cluster_.links.blocked.emplace("worker-0", "worker-3");
+  AnnounceDepartures();
+  cluster_.links.blob_send_rates["worker-0"] = 100'000;
+  cluster_.simulator.RunFor(9s);  // Before the timeout of worker-3.
+  EXPECT_GT(CountShards(shards, 1), kShardCount / 4);
+}
+
 TEST_F(ShardHandoverTest, TheNewestVersionGoesFirst) {
   const Digests oldest = AddVersion(kLeavingWorkers, 1);
   const Digests newest = AddVersion(kLeavingWorkers, 3);
@@ -152,7 +168,7 @@ TEST(LargeHandoverTest, HalfOf64WorkersHandOverTwoVersions) {
   constexpr size_t kShardBytes = 10'000;
   const auto get_name = [](size_t index) { return fmt::format("worker-{}", index % kWorkerCount); };
   StorageCluster cluster(0, 1, /*seed=*/1);
-  cluster.memory_limit_bytes = 64 * (4 * kShardBytes - 1);  // As kMaxActiveHandoverBytes.
+  cluster.memory_limit_bytes = (uint64_t{64} << 20) / 6500 * 64;  // As kMaxActiveHandoverBytes.
   Names names;
   for (size_t index = 0; index < kWorkerCount; ++index)
     cluster.AddNode(names.emplace_back(get_name(index)), index);
@@ -171,9 +187,11 @@ TEST(LargeHandoverTest, HalfOf64WorkersHandOverTwoVersions) {
     references.push_back(cluster.leader->blobs.AddVersionReference(*shards, version));
   }
   cluster.simulator.RunFor(2s);
-  for (const std::string& name : names) cluster.links.blob_send_rates[name] = 23'000;
+  for (const std::string& name : names)
+    cluster.links.blob_send_rates[name] = cluster.links.blob_receive_rates[name] = 23'000;
+  Simulator random(/*seed=*/5);  // The worst of the first 12, whatever the cluster has drawn.
   while (names.size() > kWorkerCount / 2) {
-    std::swap(names[cluster.simulator.DrawInteger(names.size())], names.back());
+    std::swap(names[random.DrawInteger(names.size())], names.back());
     cluster.processes.at(names.back()).link.AnnounceDeparture();
     names.pop_back();
   }
@@ -185,9 +203,11 @@ TEST(LargeHandoverTest, HalfOf64WorkersHandOverTwoVersions) {
   };
   cluster.simulator.RunFor(30s);
   EXPECT_EQ(count_shards_below(newest, 1) + count_shards_below(older, 1), 0);
-  EXPECT_LT(count_shards_below(newest, 2), std::ssize(newest) * 0.15);  // 5 to 13% by the draw.
+  EXPECT_LT(count_shards_below(newest, 2), std::ssize(newest) / 20);
   // A known issue: 30 s should suffice for all second copies of the newest version.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_shards_below(newest, 2), 0), "");
+  cluster.simulator.RunFor(10s);
+  EXPECT_EQ(count_shards_below(newest, 2), 0);
 }
 
 // Workers 0 to 2 are leaving and hold one segment, to which the plan adds workers 3 to 5.
