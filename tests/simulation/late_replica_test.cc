@@ -92,6 +92,18 @@ TEST(LateReplica, ItContinuesWhenTheLeaderAndTheReporterAreLost) {
       TrainPlays);
 }
 
+// The passes that were sent to the paused worker are lost with the leader.
+TEST(LateReplica, AWorkerMissesNoPassWhenTheLeaderChanges) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.faults.PauseFor(WaitForMembers(script, 4).back(), 800ms);
+        script.RunFor(700ms);
+        script.faults.CrashFor(script.cluster.GetLeaderName(), 5s);
+        ExpectCommitWithoutRestart(script);
+      },
+      TrainPlays);
+}
+
 TEST(LateReplica, SlowBurstsAmongOtherFaultsKeepEveryPromise) {
   const auto path_counts = ExpectSeedsToPass(80, {.seed = kFirstSlowBurstSeed});
   for (const char* path : {"replica is three passes late", "generation with a late user epoch",
