@@ -1,6 +1,7 @@
 #include "ingest/cache/item_merge.h"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <bit>
 #include <utility>
@@ -19,7 +20,8 @@ size_t CountItems(const ItemInput& input) {
 // Hands out the indices that one input does not use. Thread-safe.
 class IndexAllocator {
  public:
-  explicit IndexAllocator(const ItemInput& input) : index_limit_(input.index_limit) {
+  explicit IndexAllocator(const ItemInput& input)
+      : index_limit_(input.index_limit), taken_indices_(input.items) {
     for (uint32_t first = 0; first < index_limit_; first += 64) {
       for (uint64_t word = ~input.items.GetWords()[first / 64]; word != 0; word &= word - 1) {
         if (const uint32_t index = first + std::countr_zero(word); index < index_limit_)
@@ -28,29 +30,49 @@ class IndexAllocator {
     }
   }
 
-  // Returns the first of `count` positions for GetIndex.
-  size_t Reserve(size_t count) {
-    const size_t position = used_count_.fetch_add(count);
-    if (GetIndexLimit() > kMaxIndexLimit) {
-      throw Error(ErrorCode::kInvalidArgument,
-                  "one worker has over {} items, which is its limit; add workers", kMaxIndexLimit);
+  // Returns `count` indices. It first takes those of `preferred`, which the input does not use, and
+  // removes them there.
+  std::vector<uint32_t> Allocate(size_t count, std::vector<uint32_t>& preferred) {
+    std::vector<uint32_t> indices;
+    indices.reserve(count);
+    for (; indices.size() < count && !preferred.empty(); preferred.pop_back()) {
+      if (TryTake(preferred.back())) indices.push_back(preferred.back());
     }
-    return position;
+    while (const size_t missing_count = count - indices.size()) {
+      const size_t first = next_position_.fetch_add(missing_count);
+      if (GetIndexLimit() > kMaxIndexLimit) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    "one worker has over {} items, which is its limit; add workers",
+                    kMaxIndexLimit);
+      }
+      for (size_t position = first; position < first + missing_count; ++position) {
+        if (position >= free_indices_.size()) {
+          indices.push_back(index_limit_ + (position - free_indices_.size()));
+        } else if (TryTake(free_indices_[position])) {
+          indices.push_back(free_indices_[position]);
+        }
+      }
+    }
+    return indices;
   }
-  uint32_t GetIndex(size_t position) const {
-    return position < free_indices_.size() ? free_indices_[position]
-                                           : index_limit_ + (position - free_indices_.size());
-  }
+
   size_t GetIndexLimit() const {
-    return index_limit_ + std::max(used_count_.load(), free_indices_.size()) - free_indices_.size();
+    return index_limit_ + std::max(next_position_.load(), free_indices_.size()) -
+           free_indices_.size();
   }
 
  private:
   static constexpr size_t kMaxIndexLimit = size_t{7} << 27;
 
+  bool TryTake(uint32_t index) {
+    const uint64_t bit = uint64_t{1} << index % 64;
+    return (std::atomic_ref(taken_indices_.GetWords()[index / 64]).fetch_or(bit) & bit) == 0;
+  }
+
   const uint32_t index_limit_;
+  ItemSet taken_indices_;
   std::vector<uint32_t> free_indices_;
-  std::atomic<size_t> used_count_ = 0;
+  std::atomic<size_t> next_position_ = 0;  // In free_indices_, and then beyond index_limit_.
 };
 
 std::vector<Buffer> IndexChunks(std::vector<Buffer> chunks) {
@@ -63,24 +85,63 @@ std::vector<Buffer> IndexChunks(std::vector<Buffer> chunks) {
   return chunks_by_number;
 }
 
-std::vector<HashedId> DecodeItems(const ItemInput& input, size_t number, uint64_t hash_key) {
+struct DecodedChunk {
+  std::vector<HashedId> ids;
+  std::vector<uint32_t> unused_indices;  // Of the chunk's other ids.
+};
+
+DecodedChunk DecodeItems(const ItemInput& input, size_t number, uint64_t hash_key) {
   std::vector<HashedId> ids = DecodeIdChunk(input.chunks[number], input.index_limit, hash_key);
   constexpr size_t kPrefetchDistance = 32;
   const uint64_t* const words = input.items.GetWords().data();
+  std::vector<uint32_t> unused_indices;
   size_t kept_count = 0;
   for (size_t position = 0; position < ids.size(); ++position) {
     __builtin_prefetch(
         &words[ids[std::min(position + kPrefetchDistance, ids.size() - 1)].payload / 64]);
-    ids[kept_count] = ids[position];
-    kept_count += input.items.Contains(ids[position].payload) ? 1 : 0;
+    if (input.items.Contains(ids[position].payload)) {
+      ids[kept_count++] = ids[position];
+    } else {
+      unused_indices.push_back(ids[position].payload);
+    }
   }
   ids.resize(kept_count);
-  return ids;
+  return {std::move(ids), std::move(unused_indices)};
 }
 
-// Returns the union of two sorted lists, with the indices of `ids` where it has the id.
-std::vector<HashedId> MergeIds(std::span<const HashedId> ids, std::span<const HashedId> added,
-                               IndexAllocator& allocator, ItemMap& map) {
+// Gives the items of `input`, whose indices follow their first rows, new ones. Those of about one
+// bit width stay together, and ascend with their hashes.
+ItemMap RenumberItems(ItemInput& input, RoundContext& context) {
+  constexpr int kMinTierBits = 12;
+  const auto get_tier = [](uint32_t index) { return std::bit_width(index >> kMinTierBits); };
+  const uint64_t hash_key = context.GetKey(Side::kItems);
+  std::vector<std::array<uint32_t, 32 - kMinTierBits>> next_indices(kIdChunkCount);
+  context.RunParallel(kIdChunkCount, [&](size_t number) {
+    for (const HashedId& id : DecodeItems(input, number, hash_key).ids)
+      ++next_indices[number][get_tier(id.payload)];
+  });
+  uint32_t item_count = 0;
+  for (size_t tier = 0; tier < next_indices[0].size(); ++tier) {
+    for (auto& indices : next_indices) item_count += std::exchange(indices[tier], item_count);
+  }
+  ItemMap map(input.index_limit, context.executor);
+  context.RunParallel(kIdChunkCount, [&](size_t number) {
+    std::vector<HashedId> ids = DecodeItems(input, number, hash_key).ids;
+    for (HashedId& id : ids) {
+      const uint32_t index = next_indices[number][get_tier(id.payload)]++;
+      map.SetIndex(std::exchange(id.payload, index), index);
+    }
+    input.chunks[number] = EncodeIdChunk(number, ids);
+  });
+  input.index_limit = item_count;
+  input.items = SelectItems(context.executor, item_count, [](uint32_t /*index*/) { return true; });
+  return map;
+}
+
+// Adds the sorted `added` to `chunk`, whose ids keep their indices.
+void MergeIds(std::span<const HashedId> added, IndexAllocator& allocator, DecodedChunk& chunk,
+              ItemMap& map) {
+  const std::span<const HashedId> ids = chunk.ids;
   std::vector<HashedId> merged;
   merged.reserve(ids.size() + added.size());
   std::vector<uint32_t> new_positions;
@@ -100,12 +161,10 @@ std::vector<HashedId> MergeIds(std::span<const HashedId> ids, std::span<const Ha
     }
   }
   merged.insert(merged.end(), next, ids.end());
-  for (size_t free_position = allocator.Reserve(new_positions.size());
-       const uint32_t position : new_positions) {
-    const uint32_t index = allocator.GetIndex(free_position++);
-    map.SetIndex(std::exchange(merged[position].payload, index), index);
-  }
-  return merged;
+  for (auto position = new_positions.begin();
+       const uint32_t index : allocator.Allocate(new_positions.size(), chunk.unused_indices))
+    map.SetIndex(std::exchange(merged[*position++].payload, index), index);
+  chunk.ids = std::move(merged);
 }
 
 }  // namespace
@@ -144,15 +203,16 @@ MergedDictionary MergeItems(std::vector<ItemInput> inputs, RoundContext& context
     result.maps.push_back(&input == &main_input ? ItemMap()
                                                 : ItemMap(input.index_limit, context.executor));
   }
+  if (&main_input == &inputs.back()) result.maps.back() = RenumberItems(main_input, context);
   IndexAllocator allocator(main_input);
   context.RunParallel(inputs.size() > 1 ? kIdChunkCount : 0, [&](size_t number) {
-    std::vector<HashedId> ids = DecodeItems(main_input, number, hash_key);
+    DecodedChunk merged = DecodeItems(main_input, number, hash_key);
     for (size_t index = 0; index < inputs.size(); ++index) {
       if (&inputs[index] == &main_input) continue;
-      ids = MergeIds(ids, DecodeItems(inputs[index], number, hash_key), allocator,
-                     result.maps[index]);
+      MergeIds(DecodeItems(inputs[index], number, hash_key).ids, allocator, merged,
+               result.maps[index]);
     }
-    Buffer chunk = EncodeIdChunk(number, ids);
+    Buffer chunk = EncodeIdChunk(number, merged.ids);
     for (ItemInput& input : inputs) input.chunks[number] = {};
     main_input.chunks[number] = std::move(chunk);
   });

@@ -55,7 +55,9 @@ struct MergedDictionary {
 };
 
 // The input with the most items keeps its indices, so its pairs need no translation, and its
-// popular items stay close together. The other items take its free indices first.
+// popular items stay close together. If that is the last one, which has the received items, it is
+// first renumbered so that neighbors in hash order mostly have close indices. The other items keep
+// that property by taking the indices of expired neighbors, and then any free ones.
 // `inputs` is not empty. Throws kCorruption.
 MergedDictionary MergeItems(std::vector<ItemInput> inputs, RoundContext& context);
 

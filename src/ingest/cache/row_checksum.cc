@@ -71,12 +71,17 @@ inline uint32_t MergedRowChecksum::ComputeRowFactor(const PairRows& pairs, size_
                              pairs.values[row]);
 }
 
-// Prefix sums avoid a mispredicted branch at the end of each pair, and give the prefetches time.
+void MergedRowChecksum::PrefetchItems(const PairRows& pairs) const {
+  const uint32_t* const entries = item_entries_.data();
+  for (const uint32_t item : std::span(pairs.items).first(pairs.pair_count))
+    __builtin_prefetch(&entries[item / 2]);
+}
+
+// Prefix sums avoid a mispredicted branch at the end of each pair.
 uint32_t MergedRowChecksum::AddRecord(uint64_t user_hash, const PairRows& pairs,
                                       RowScratch<uint32_t>& scratch) {
   const std::span items = std::span(pairs.items).first(pairs.pair_count);
   uint32_t* const entries = item_entries_.data();
-  for (const uint32_t item : items) __builtin_prefetch(&entries[item / 2]);
   const size_t row_count = pairs.GetRowCount();
   uint32_t* const prefix_sums = scratch.Reserve(row_count + items.size() + 1);
   uint32_t sum = prefix_sums[0] = 0;

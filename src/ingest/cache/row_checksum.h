@@ -26,6 +26,7 @@ class MergedRowChecksum {
   // The partitions and the items of all rows are indices in `header` and `items`.
   MergedRowChecksum(const SnapshotHeader& header, const SortedIdTable& items, Executor& executor);
 
+  void PrefetchItems(const PairRows& pairs) const;
   // Marks the items of `pairs` as used, and returns the checksum of their rows.
   uint32_t AddRecord(uint64_t user_hash, const PairRows& pairs, RowScratch<uint32_t>& scratch);
   void AddPartitionChecksums(uint64_t user_hash, const PairRows& pairs,

@@ -69,7 +69,7 @@ class UserMerger {
     } else {
       weigher_.AppendLoggedRows(pairs_, logged_);
     }
-    pairs_.pair_count = 0;
+    FinishRecord();
     // A user with plain pairs has other rows too.
     if (!logged_.GetRows().empty()) add_user(user_.second, logged_.GetRows(), plain_pairs);
   }
@@ -83,15 +83,21 @@ class UserMerger {
       row_checksum_.AddPartitionChecksums(user_.first, pairs_, dropped_checksums_);
       pairs_.pair_count = 0;
     }
-    kept_checksum_ += row_checksum_.AddRecord(user_.first, pairs_, checksum_scratch_);
+    row_checksum_.PrefetchItems(pairs_);
     if (writer_ != nullptr && pairs_.pair_count > 0)
       writer_->AddRecord(user_.second, user_.first, pairs_);
+  }
+
+  // It comes last, so that the prefetches of WriteRecord have time.
+  void FinishRecord() {
+    kept_checksum_ += row_checksum_.AddRecord(user_.first, pairs_, checksum_scratch_);
+    pairs_.pair_count = 0;
   }
 
   void FlushRecord() {
     WriteRecord();
     weigher_.AppendLoggedRows(pairs_, logged_);
-    pairs_.pair_count = 0;
+    FinishRecord();
     if (logged_.GetRows().size() > 2 * compacted_count_) CompactLoggedRows();
   }
 

@@ -176,17 +176,19 @@ class ByteReader {
     return {position_ - size, size};
   }
 
-  IdView ReadId(uint32_t code) {
+  [[gnu::always_inline]] IdView ReadId(uint32_t code) {
     const uint64_t payload = ReadInteger(GetIdPayloadBytes(code));
     if (code == kTextIdCode) return {IdKind::kText, 0, ReadBytes(payload)};
     return {code == kNegativeIdCode ? IdKind::kNegative : IdKind::kUnsigned, payload, {}};
   }
 
-  CountedId ReadCountedId() {
+  // Copying an IdView would load its fields at once, and so wait for their stores.
+  [[gnu::always_inline]] CountedId ReadCountedId() {
     const uint32_t tag = ReadTag();
-    const IdView id = ReadId(tag & kIdCodeMask);
-    const uint32_t code = tag >> kIdCodeBits;
-    return {id, code < kInlineCountLimit ? code : ReadInteger(code - kInlineCountLimit + 1)};
+    CountedId result = {ReadId(tag & kIdCodeMask), tag >> kIdCodeBits};
+    if (result.count >= kInlineCountLimit)
+      result.count = ReadInteger(result.count - kInlineCountLimit + 1);
+    return result;
   }
 
  private:

@@ -23,7 +23,7 @@ using proto::ingest::Chart;
 constexpr int kGroupBits = 9;
 static_assert(kMaxGroupCount < 1 << kGroupBits);
 
-// Returns group << 33 | item << 1 | is_recent for each counted pair, in ascending order.
+// Returns (item << kGroupBits | group) << 1 | is_recent for each counted pair, in ascending order.
 std::vector<uint64_t> ListChartPairs(const RatingGroup& users, const SharedIdTable& item_table,
                                      const ChartSpec& spec) {
   GroupIndexer indexer(spec.groups, item_table);
@@ -36,7 +36,8 @@ std::vector<uint64_t> ListChartPairs(const RatingGroup& users, const SharedIdTab
     if (!IsChartUser(users.users[user], user_count, spec.seed)) continue;
     for (uint32_t index = 0; const ItemValue pair : users.training.GetRatings(user)) {
       const uint64_t is_recent = index++ < traits.recent_count ? 1 : 0;
-      if (pair.value >= 0) keys.push_back(group << 33 | uint64_t{pair.item} << 1 | is_recent);
+      if (pair.value >= 0)
+        keys.push_back((uint64_t{pair.item} << kGroupBits | group) << 1 | is_recent);
     }
   }
   hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
@@ -90,23 +91,27 @@ void MergeChart(const Chart& added, Chart& sum) {
 
 void SendChartScores(const RatingGroup& users, const SharedIdTable& item_table,
                      const ChartSpec& spec, const Outbox& outbox) {
-  std::vector<uint64_t> keys = ListChartPairs(users, item_table, spec);
-  std::vector<uint64_t> scores;
-  for (uint64_t previous = UINT64_MAX; const uint64_t key : keys) {
-    if (std::exchange(previous, key >> 1) != key >> 1) {
-      keys[scores.size()] = key >> 1;
-      scores.push_back(0);
-    }
-    scores.back() += GetChartScore(key % 2 != 0);
-  }
-  keys.resize(scores.size());
+  const std::vector<uint64_t> keys = ListChartPairs(users, item_table, spec);
+  // The ids are read in order of their indices, and sent in order of their groups.
+  std::vector<ByteWriter> groups(spec.groups.size() + 1);
+  uint64_t score = 0;
+  const auto add_pair = [&](size_t index, const IdView& id) {
+    score += GetChartScore(keys[index] % 2 != 0);
+    if (index + 1 < keys.size() && keys[index + 1] / 2 == keys[index] / 2) return;
+    const uint64_t group = keys[index] / 2 % (1 << kGroupBits);
+    groups[group].AppendCountedId(id, std::exchange(score, 0) << kGroupBits | group);
+  };
+  item_table.VisitIds(keys, add_pair,
+                      [](uint64_t key) { return static_cast<uint32_t>(key / 2 >> kGroupBits); });
   const uint64_t hash_key = GetHashKey(spec.seed, Side::kItems);
   std::vector<ByteWriter> buckets(spec.grid.size);
-  const auto write_score = [&](size_t index, const IdView& id) {
-    buckets[ReduceToRange(id.ComputeHash(hash_key), spec.grid.size)].AppendCountedId(
-        id, scores[index] << kGroupBits | keys[index] >> 32);
-  };
-  item_table.VisitIds(keys, write_score, [](uint64_t key) { return static_cast<uint32_t>(key); });
+  for (ByteWriter& group : groups) {
+    const ByteWriter scores = std::move(group);
+    for (ByteReader reader(scores.GetBytes()); !reader.IsAtEnd();) {
+      const auto [id, count] = reader.ReadCountedId();
+      buckets[ReduceToRange(id.ComputeHash(hash_key), spec.grid.size)].AppendCountedId(id, count);
+    }
+  }
   SendStripeStreams(spec.grid, buckets, outbox);
 }
 

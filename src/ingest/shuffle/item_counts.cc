@@ -61,11 +61,10 @@ struct ItemCounts::Slice {
 ItemCounts::ItemCounts(uint32_t index_limit, std::span<const RatingGroup* const> groups,
                        Executor& executor)
     : index_limit_(index_limit),
-      partition_bits_(std::clamp<uint32_t>(std::bit_width(index_limit / kItemsPerPartition),
-                                           kPairKindBits + 1, kMaxPartitionBits)),
-      partition_size_((index_limit >> partition_bits_) + 1),
-      counts_(partition_size_ << partition_bits_) {
-  const size_t partition_count = size_t{1} << partition_bits_;
+      layout_{std::clamp<uint32_t>(std::bit_width(index_limit / kItemsPerPartition),
+                                   kPairKindBits + 1, kMaxPartitionBits)},
+      partition_size_(size_t{layout_.GetPosition(index_limit) / kRunLength + 1} * kRunLength),
+      counts_(partition_size_ * layout_.GetPartitionCount()) {
   std::vector<std::vector<Slice>> group_slices(groups.size());
   RunParallelFor(executor, groups.size(), [&](size_t index) {
     const RatingGroup& group = *groups[index];
@@ -104,7 +103,7 @@ ItemCounts::ItemCounts(uint32_t index_limit, std::span<const RatingGroup* const>
     const std::span batch(slices.data() + std::exchange(first, end), slices.data() + end);
     RunParallelFor(executor, batch.size(),
                    [&](size_t index) { SortSlice(batch[index], entries.data()); });
-    RunParallelFor(executor, partition_count,
+    RunParallelFor(executor, layout_.GetPartitionCount(),
                    [&](size_t partition) { AddPartition(partition, batch, entries.data()); });
     for (Slice& slice : batch) {
       for (const uint32_t item : slice.disliked_items) ++added_dislike_counts_[item];
@@ -114,21 +113,10 @@ ItemCounts::ItemCounts(uint32_t index_limit, std::span<const RatingGroup* const>
 }
 
 ItemSet ItemCounts::FindRatedItems(Executor& executor) const {
-  constexpr size_t kPositionsPerTask = 512;
-  ItemSet items(index_limit_);
-  uint64_t* const words = items.GetWords().data();
-  RunParallelFor(executor, (partition_size_ - 1) / kPositionsPerTask + 1, [&](size_t task) {
-    const size_t first = task * kPositionsPerTask;
-    for (uint32_t partition = 0; partition <= GetPartitionMask(); ++partition) {
-      const Counts* counts = &counts_[partition * partition_size_ + first];
-      const size_t end =
-          std::min<size_t>(index_limit_, (first + kPositionsPerTask) << partition_bits_);
-      for (size_t item = first << partition_bits_ | partition; item < end;
-           item += GetPartitionMask() + 1)
-        words[item / 64] |= uint64_t{counts++->IsRated()} << item % 64;
-    }
+  return SelectItems(executor, index_limit_, [&](uint32_t item) {
+    __builtin_prefetch(&GetCounts(std::min(item + 16 * kRunLength, index_limit_)));
+    return GetCounts(item).IsRated();
   });
-  return items;
 }
 
 std::vector<ListedCounts> ItemCounts::GatherCounts(std::span<const uint32_t> items) const {
@@ -145,14 +133,14 @@ std::vector<ListedCounts> ItemCounts::GatherCounts(std::span<const uint32_t> ite
 
 void ItemCounts::SortSlice(Slice& slice, uint32_t* entries) const {
   const RatingGroup& group = *slice.group;
-  const uint32_t mask = GetPartitionMask();
-  const uint32_t partition_bits = partition_bits_;
+  const PartitionLayout layout = layout_;
   // While the entries are distributed, offsets[partition + 1] is the partition's write position.
-  slice.offsets.resize(mask + 3);
+  slice.offsets.resize(layout.GetPartitionCount() + 2);
   uint32_t* const cursors = slice.offsets.data() + 1;
   for (const UserRatings* ratings : {&group.training, &group.validation, &group.added}) {
     for (const uint32_t user : slice.users) {
-      for (const ItemValue pair : ratings->GetRatings(user)) ++cursors[(pair.item & mask) + 1];
+      for (const ItemValue pair : ratings->GetRatings(user))
+        ++cursors[layout.GetPartition(pair.item) + 1];
     }
   }
   std::partial_sum(slice.offsets.begin(), slice.offsets.end(), slice.offsets.begin());
@@ -160,7 +148,7 @@ void ItemCounts::SortSlice(Slice& slice, uint32_t* entries) const {
   uint32_t* const output = entries + slice.first_entry;
   std::fill_n(output, slice.pair_count, 0);
   const auto add_entry = [=](uint32_t item, uint32_t kind) {
-    output[cursors[item & mask]++] = item >> partition_bits << kPairKindBits | kind;
+    output[cursors[layout.GetPartition(item)]++] = layout.GetPosition(item) << kPairKindBits | kind;
   };
   for (const uint32_t user : slice.users) {
     const uint32_t recent_count = group.traits[user].recent_count;

@@ -16,8 +16,8 @@
 namespace dsgd::shuffle {
 
 // The counters are divided into partitions that fit into a core's cache. Each batch of pairs is
-// first sorted by partition, and then one task adds all its pairs of a partition. The low bits of
-// an item's index select its partition, which spreads the popular items.
+// first sorted by partition, and then one task adds all its pairs of a partition. Short runs of
+// indices take the partitions in turn, which spreads the popular items.
 class ItemCounts {
  public:
   // A worker has below 2^29 users, so the counts fit.
@@ -42,17 +42,30 @@ class ItemCounts {
   }
 
  private:
+  static constexpr uint32_t kRunLength = 16;
+
   struct Slice;
 
-  uint32_t GetPartitionMask() const { return (1U << partition_bits_) - 1; }
+  struct PartitionLayout {
+    uint32_t GetPartitionCount() const { return 1U << partition_bits; }
+    uint32_t GetPartition(uint32_t item) const {
+      return item / kRunLength & (GetPartitionCount() - 1);
+    }
+    uint32_t GetPosition(uint32_t item) const {
+      return (item / kRunLength >> partition_bits) * kRunLength + item % kRunLength;
+    }
+
+    uint32_t partition_bits;
+  };
+
   const Counts& GetCounts(uint32_t item) const {
-    return counts_[(item & GetPartitionMask()) * partition_size_ + (item >> partition_bits_)];
+    return counts_[layout_.GetPartition(item) * partition_size_ + layout_.GetPosition(item)];
   }
   void SortSlice(Slice& slice, uint32_t* entries) const;
   void AddPartition(uint32_t partition, std::span<const Slice> slices, const uint32_t* entries);
 
   uint32_t index_limit_;
-  uint32_t partition_bits_;
+  PartitionLayout layout_;
   size_t partition_size_;
   Array<Counts> counts_;
   absl::flat_hash_map<uint32_t, uint32_t> added_dislike_counts_;
