@@ -18,7 +18,7 @@ weighs the rows, and encodes the next snapshot, in one pass over each user.
   (`io/input_partitions.cc`). A new option is in it by default. The snapshot's own key has the seed and the validation fraction.
 - **Facts.** Every split yields `RowFacts`: counts by day, the pair sample, the digest, skipped rows and the evidence for checks. A job's
   totals follow from the facts, whether they were read or cached. A partition serves another job if that window selects the same rows, and
-  no count straddles its validation time or a bin of its half-life. Otherwise it is read.
+  no count straddles its validation time or a bin of its half-life. Otherwise it is read. The counts by day [have a budget](../bugs/memory/cache-metadata-exceeds-limit.md).
 - **Verification.** Each job compares the rows that it merges with [a checksum from when they were read](../bugs/storage/wrong-snapshot-changes-every-night.md).
 - **The plan.** Workers read the headers of all their snapshots while worker 0 lists the input, and offer hash ranges and keys. `CachePlanner` gives each
   hash to the offer with the most rows. A partition that the **sources** cover is not read. One that they cover in part is read for the other users.

@@ -6,8 +6,6 @@ Each test asserts the correct behavior, and is a strict expected failure. Only i
 
 import re
 
-import numpy as np
-import pandas as pd
 import pytest
 from support.local_cluster import run_dsgd, wait_until
 from support.ports import find_free_ports
@@ -97,19 +95,6 @@ def check_peak_memory(start_cluster, *job):
     peak_mib = get_peak_mebibytes(cluster, ["worker-0"])
     check_behavior(peak_mib < MEMORY_LIMIT_MIB + PROCESS_MIB, (peak_mib, status["error"]))
     assert status["state"] == "committed" or "not enough memory" in status["error"], status
-
-
-@mark_known_issue("RowFacts::cells has an entry per partition and day, outside the limit")
-def test_many_files_with_a_long_history_stay_within_the_memory_limit(start_cluster, tmp_path):
-    index = np.arange(9000)
-    rows = pd.DataFrame({"item_id": index % 500, "value": np.float32(1 + index % 5)})
-    rows["time"] = pd.to_datetime(index, unit="D", origin="2000-01-01")
-    (tmp_path / "ratings").mkdir()
-    for part in range(120):
-        users = 100 * part + index % 97
-        rows.assign(user_id=users).to_parquet(tmp_path / "ratings" / f"{part}.parquet")
-    options = ["--time-column=time", "--half-life=730d", "--until=2025-01-01"]
-    check_peak_memory(start_cluster, tmp_path / "ratings", *options)
 
 
 @mark_known_issue("each worker holds the whole list, outside the limit")

@@ -10,6 +10,7 @@ import pandas as pd
 import pytest
 import xxhash
 from support.local_cluster import run_dsgd_json, wait_until
+from test_memory_limit import PROCESS_MIB, get_peak_mebibytes
 
 FIRST_DAY = pd.Timestamp("2027-01-01")
 DAY_COUNT = 9
@@ -181,6 +182,44 @@ def test_files_without_times_are_reused_with_their_held_out_pairs(run_night, tmp
     write_rows(create_rows(20), log / "new.parquet")
     assert run_night(*job, 0.1, "--refit") == DAY_COUNT
     assert run_night(*job, 0.2) == 0
+
+
+def write_history(directory, index, day_count=9000):
+    days = np.arange(day_count)
+    rows = pd.DataFrame({"user_id": 100 * index + days % 97, "item_id": days % 500})
+    times = pd.to_datetime(days * 24 + index % 24, unit="h", origin="2000-01-01")
+    write_rows(
+        rows.assign(value=np.float32(1 + days % 5), time=times), directory / f"{index}.parquet"
+    )
+
+
+def test_files_with_long_histories_are_reused_together(cluster, run_night, tmp_path):
+    log = tmp_path / "log"
+    for index in range(8):
+        write_history(log, index, day_count=9000 if index < 5 else 3700)
+    job = [log, "--time-column=time", "--until=2025-01-01"]
+    assert run_night(*job, "--half-life=730d") == 0
+    # With nine partitions, 3,700 days exceed the share of one too.
+    write_history(log, 8, day_count=10)
+    assert run_night(*job, "--half-life=100d", "--validation-after=2024-01-01") == 8
+    assert run_night(*job, "--half-life=3d", "--validation-after=2005-01-01", "--refit") == 9
+    wait_for_snapshot_copies(cluster)
+    write_history(log, 6, day_count=3701)
+    assert run_night(*job, "--half-life=3d") == 1
+    wait_for_snapshot_copies(cluster)
+    assert run_night(*job, "--half-life=3d", "--validation-after=2024-01-01T02:30") == 1
+
+
+def test_many_files_with_a_long_history_stay_within_the_memory_limit(start_cluster, tmp_path):
+    for index in range(120):
+        write_history(tmp_path / "log", index)
+    cluster = start_cluster(1, "--meta-nodes=1", "--threads=1", "--memory-limit=100MiB")
+    job = [tmp_path / "log", "--time-column=time", "--half-life=730d", "--until=2025-01-01"]
+    for min_pairs, reused_count in [(1, 0), (2, 120)]:
+        options = [*TRAINING, f"--min-user-pairs={min_pairs}", "--model=m", "--wait"]
+        status = cluster.run_json("submit", *job, *options)
+        assert (status["attempt"], status["dataset"]["reused_partition_count"]) == (1, reused_count)
+    assert get_peak_mebibytes(cluster, ["worker-0"]) < 100 + PROCESS_MIB
 
 
 def test_a_generated_log_is_cached_by_day(cluster):

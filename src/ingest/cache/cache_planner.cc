@@ -23,6 +23,7 @@ constexpr double kMaxLoadedMemoryFraction = 0.67;
 constexpr std::string_view kUncachedMiss = "new, changed or not cached";
 constexpr std::string_view kPartialMiss = "cached for only some users";
 constexpr std::string_view kOptionMiss = "cached with other time bounds or excluded users";
+constexpr std::string_view kPoolMiss = "of many days, and reused only with all such partitions";
 constexpr std::string_view kMemoryMiss = "beyond the part of the memory limit for the cache";
 constexpr std::string_view kCapacityMiss = "not stored, since segment_cache_bytes is 0";
 
@@ -49,12 +50,15 @@ struct SourceGroup {
 
 using SourceGroups = std::map<const OfferedKeys*, SourceGroup>;
 
-SourceGroup CreateSourceGroup(const OfferedKeys& keys,
+SourceGroup CreateSourceGroup(const OfferedKeys& keys, const std::vector<uint64_t>& pooled_keys,
                               std::span<const ListedPartition> partitions) {
+  const bool has_pools = keys.pooled == pooled_keys;
   SourceGroup group;
   for (const auto& [partition, row_count] : partitions) {
-    group.has_partition.push_back(
-        std::ranges::binary_search(keys.usable, HashPartitionKey(partition.key)));
+    const uint64_t key = HashPartitionKey(partition.key);
+    group.has_partition.push_back(std::ranges::binary_search(pooled_keys, key)
+                                      ? has_pools
+                                      : std::ranges::binary_search(keys.usable, key));
     if (group.has_partition.back()) group.row_count += row_count + 1;
   }
   return group;
@@ -98,6 +102,7 @@ std::string_view FindMissCause(const std::set<OfferedKeys>& key_lists,
   }
   for (const OfferedKeys& keys : key_lists) {
     if (std::ranges::binary_search(keys.unusable, hash)) return kOptionMiss;
+    if (std::ranges::binary_search(keys.pooled, hash)) return kPoolMiss;
   }
   return kUncachedMiss;
 }
@@ -118,7 +123,8 @@ void CachePlanner::AddOffer(uint32_t worker, const CacheOffer& offer) {
   has_capacity_ |= offer.capacity_bytes() > 0;
   for (uint32_t index = 0; const CacheOffer::Snapshot& snapshot : offer.snapshots()) {
     const auto keys =
-        key_lists_.insert({SortKeys(snapshot.usable_keys()), SortKeys(snapshot.unusable_keys())});
+        key_lists_.insert({SortKeys(snapshot.usable_keys()), SortKeys(snapshot.unusable_keys()),
+                           SortKeys(snapshot.pooled_keys())});
     snapshots_.push_back({worker, index++, HashRange::Parse(snapshot.users()),
                           snapshot.byte_count(), snapshot.is_copy(), &*keys.first});
   }
@@ -126,9 +132,28 @@ void CachePlanner::AddOffer(uint32_t worker, const CacheOffer& offer) {
 
 PlannedCache CachePlanner::PlanCache(std::span<const ListedPartition> partitions,
                                      uint32_t worker_count, uint64_t memory_limit_bytes) const {
+  const auto count_rows = [&](const OfferedKeys& keys) {
+    return CreateSourceGroup(keys, keys.pooled, partitions).row_count;
+  };
+  if (const auto best = std::ranges::max_element(key_lists_, {}, count_rows);
+      best != key_lists_.end() && !best->pooled.empty()) {
+    PlannedCache result = PlanWithPools(partitions, best->pooled, worker_count, memory_limit_bytes);
+    const auto is_reused = [](const CachePlan::Partition& partition) {
+      return partition.is_pooled() && partition.is_complete();
+    };
+    if (std::ranges::count_if(result.plan.partitions(), is_reused) == std::ssize(best->pooled))
+      return result;
+  }
+  return PlanWithPools(partitions, {}, worker_count, memory_limit_bytes);
+}
+
+PlannedCache CachePlanner::PlanWithPools(std::span<const ListedPartition> partitions,
+                                         const std::vector<uint64_t>& pooled_keys,
+                                         uint32_t worker_count, uint64_t memory_limit_bytes) const {
   const auto limit_bytes = static_cast<double>(memory_limit_bytes);
   SourceGroups groups;
-  for (const OfferedKeys& keys : key_lists_) groups[&keys] = CreateSourceGroup(keys, partitions);
+  for (const OfferedKeys& keys : key_lists_)
+    groups[&keys] = CreateSourceGroup(keys, pooled_keys, partitions);
   std::vector<OfferedSnapshot> ranked;
   std::set<const OfferedKeys*> oversized_lists;
   for (const OfferedSnapshot& snapshot : snapshots_) {
@@ -187,6 +212,8 @@ PlannedCache CachePlanner::PlanCache(std::span<const ListedPartition> partitions
     CachePlan::Partition& partition = *plan.add_partitions() =
         DescribePartition(partitions[listed].partition);
     partition.set_is_complete(is_complete);
+    partition.set_is_pooled(
+        std::ranges::binary_search(pooled_keys, HashPartitionKey(partition.key())));
     for (SourceGroup* group : used_groups) {
       if (!has_partition(group)) {
         group->worker_bytes += added_bytes;
@@ -217,12 +244,18 @@ const OfferedSnapshot* CachePlanner::FindSnapshot(const CachePlan& plan, uint32_
     return std::tuple(2 * own_users.GetFraction() <= users.GetFraction(), snapshot->is_copy,
                       snapshot->index, snapshot->worker);
   });
+  std::vector<uint64_t> usable_keys;
+  std::vector<uint64_t> pooled_keys;
+  for (const uint32_t index : GetSourcePartitions(plan, source)) {
+    const CachePlan::Partition& partition = plan.partitions(static_cast<int>(index));
+    (partition.is_pooled() ? pooled_keys : usable_keys)
+        .push_back(HashPartitionKey(partition.key()));
+  }
+  std::ranges::sort(usable_keys);
+  std::ranges::sort(pooled_keys);
   const auto best = std::ranges::find_if(candidates, [&](const OfferedSnapshot* snapshot) {
-    return std::ranges::all_of(GetSourcePartitions(plan, source), [&](uint32_t partition) {
-      return std::ranges::binary_search(
-          snapshot->keys->usable,
-          HashPartitionKey(plan.partitions(static_cast<int>(partition)).key()));
-    });
+    return std::ranges::includes(snapshot->keys->usable, usable_keys) &&
+           (pooled_keys.empty() || pooled_keys == snapshot->keys->pooled);
   });
   return best != candidates.end() ? *best : nullptr;
 }

@@ -33,6 +33,7 @@ struct OfferedKeys {
 
   std::vector<uint64_t> usable;
   std::vector<uint64_t> unusable;
+  std::vector<uint64_t> pooled;
 };
 
 struct OfferedSnapshot {
@@ -62,6 +63,11 @@ class CachePlanner {
                                       const Grid& grid) const;
 
  private:
+  // It takes the partitions of `pooled_keys` only from the snapshots that have pooled just those.
+  PlannedCache PlanWithPools(std::span<const ListedPartition> partitions,
+                             const std::vector<uint64_t>& pooled_keys, uint32_t worker_count,
+                             uint64_t memory_limit_bytes) const;
+
   std::set<OfferedKeys> key_lists_;  // The snapshots of one job share an element.
   std::vector<OfferedSnapshot> snapshots_;
   bool has_capacity_ = false;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/proto.h"
+#include "ingest/cache/cell_pools.h"
 #include "ingest/cache/dropped_users.h"
 
 namespace dsgd::shuffle {
@@ -24,12 +25,24 @@ proto::ingest::CacheOffer CreateCacheOffer(std::span<const StoredSnapshot> snaps
     offered.set_byte_count(stored.byte_count);
     offered.set_is_copy(stored.is_copy);
     *offered.mutable_users() = header.users();
+    const auto is_usable = [&](const SnapshotHeader::Partition& partition) {
+      return CanReuse(partition.facts(), spec.window, spec.half_life) &&
+             HasAllDroppedUsers(context.GetExcludedUsers(), partition);
+    };
+    bool are_pools_usable = std::ranges::all_of(header.cell_pools(), [&](const auto& entry) {
+      return CanReuse(entry.second, spec.window, spec.half_life);
+    });
     for (const SnapshotHeader::Partition& partition : header.partitions()) {
-      const bool is_usable = CanReuse(partition.facts(), spec.window, spec.half_life) &&
-                             HasAllDroppedUsers(context.GetExcludedUsers(), partition);
-      (is_usable ? offered.mutable_usable_keys() : offered.mutable_unusable_keys())
-          ->Add(HashPartitionKey(partition.key()));
+      const uint64_t key = HashPartitionKey(partition.key());
+      if (IsPooled(partition.facts())) {
+        are_pools_usable = are_pools_usable && is_usable(partition);
+        offered.add_pooled_keys(key);
+      } else {
+        is_usable(partition) ? offered.add_usable_keys(key) : offered.add_unusable_keys(key);
+      }
     }
+    if (!are_pools_usable)
+      offered.mutable_unusable_keys()->MergeFrom(std::exchange(*offered.mutable_pooled_keys(), {}));
   }
   return offer;
 }
@@ -62,15 +75,20 @@ Totals PartitionCache::SendSource(uint32_t source, const Snapshot& snapshot,
   for (const SnapshotHeader::Partition& partition : snapshot.header.partitions())
     facts_by_key[partition.key()] = &partition.facts();
   Totals totals;
+  bool supplies_pools = false;
   for (const uint32_t index : GetSourcePartitions(plan_, source)) {
     const CachePlan::Partition& planned = plan_.partitions(static_cast<int>(index));
     const RowFacts* const facts = facts_by_key[planned.key()];
-    RequireValid(facts != nullptr, kIngestSubject, "partition of a source");
+    RequireValid(facts != nullptr && IsPooled(*facts) == planned.is_pooled(), kIngestSubject,
+                 "partition of a source");
     if (planned.first_source() != source) continue;
+    supplies_pools |= planned.is_pooled();
     MergeTotals(ComputePartitionTotals(AdaptRowFacts(*facts, rules_, planned.layout_location()),
                                        plan_, index, rules_, context_.spec.options.refit),
                 totals);
   }
+  if (supplies_pools)
+    MergeTotals(ComputePoolTotals(snapshot.header, rules_, context_.spec.options.refit), totals);
   std::optional<Snapshot> own_part =
       SendSnapshotParts(snapshot, plan_, source, grid_, context_.spec.worker_index,
                         context_.executor, before_send, outbox);
@@ -136,12 +154,13 @@ void PartitionCache::CompleteResult(IngestResult& result) {
 Totals ComputePartitionTotals(RowFacts facts, const CachePlan& plan, uint32_t index,
                               const PairRules& rules, bool is_refit) {
   const CachePlan::Partition& planned = plan.partitions(static_cast<int>(index));
-  Totals totals =
-      ComputeReadTotals(facts, {planned.is_validation(), planned.is_rating()}, rules, is_refit);
+  const RowOrigin origin = {planned.is_validation(), planned.is_rating()};
+  Totals totals = ComputeReadTotals(facts, origin, rules, is_refit);
   // The reason quotes a row, which may be that of an excluded user.
   if (!facts.skip_reason().empty())
     facts.set_skip_reason("a row of a cached partition, which --force-ingest would name");
-  (*totals.mutable_partitions())[index] = std::move(facts);
+  MergePartitionFacts(WrapPartitionFacts(std::move(facts), origin, index, plan.partitions_size()),
+                      totals);
   return totals;
 }
 

@@ -35,13 +35,6 @@ void SetWindowRange(const WindowRange& range, RowFacts& facts) {
   result.set_last_time(range.last_time);
 }
 
-void MergeCell(const TimeCell& cell, TimeCell& sum) {
-  if (sum.row_count() == 0) return sum.CopyFrom(cell);
-  sum.set_row_count(sum.row_count() + cell.row_count());
-  sum.set_first_time(std::min(sum.first_time(), cell.first_time()));
-  sum.set_last_time(std::max(sum.last_time(), cell.last_time()));
-}
-
 }  // namespace
 
 RowTime GetMicroseconds(RowFacts::TimeUnit unit) {
@@ -117,8 +110,16 @@ RowFacts FactCollector::Finish(const SplitSummary& summary) {
   return std::move(facts_);
 }
 
+void MergeCell(const TimeCell& cell, TimeCell& sum) {
+  if (sum.row_count() == 0) return sum.CopyFrom(cell);
+  sum.set_row_count(sum.row_count() + cell.row_count());
+  sum.set_first_time(std::min(sum.first_time(), cell.first_time()));
+  sum.set_last_time(std::max(sum.last_time(), cell.last_time()));
+}
+
 void MergeRowFacts(const RowFacts& facts, RowFacts& sum) {
   for (const auto& [key, cell] : facts.cells()) MergeCell(cell, (*sum.mutable_cells())[key]);
+  sum.set_cell_pool(std::max(sum.cell_pool(), facts.cell_pool()));
   sum.set_time_unit(std::max(sum.time_unit(), facts.time_unit()));
   sum.set_value_bytes(std::max(sum.value_bytes(), facts.value_bytes()));
   MergeSplitFacts(facts, sum);
@@ -137,13 +138,19 @@ bool CanReuse(const RowFacts& facts, const TimeWindow& window, std::optional<Row
   };
   return !facts.depends_on_other_files() && ParseWindowRange(facts).Contains(window) &&
          std::ranges::all_of(facts.cells(), [&](const auto& entry) {
-           return get_key(entry.second.first_time()) == get_key(entry.second.last_time());
+           return entry.first == kPooledCell ||
+                  get_key(entry.second.first_time()) == get_key(entry.second.last_time());
          });
 }
 
 RowFacts AdaptRowFacts(RowFacts facts, const PairRules& rules, const std::string& layout_location) {
-  for (auto& [key, cell] : *facts.mutable_cells()) {
-    if (cell.has_times()) cell.set_is_validation(cell.first_time() >= rules.validation_after);
+  for (auto [key, cell] : std::exchange(*facts.mutable_cells(), {})) {
+    int64_t new_key = key;
+    if (cell.has_times() && key != kPooledCell) {
+      cell.set_is_validation(cell.first_time() >= rules.validation_after);
+      new_key = GetCellKey(cell.first_time(), rules.half_life, cell.is_validation());
+    }
+    MergeCell(cell, (*facts.mutable_cells())[new_key]);
   }
   ContentEvidence& evidence = *facts.mutable_content_evidence();
   for (auto [key, times] : std::exchange(*evidence.mutable_times_by_input(), {})) {
@@ -160,6 +167,7 @@ proto::ingest::Totals ComputeReadTotals(const RowFacts& facts, RowOrigin origin,
   RowTime first_validation_time = INT64_MAX;
   RowTime last_row_time = INT64_MIN;
   for (const auto& [key, cell] : facts.cells()) {
+    if (key == kPooledCell) continue;
     const bool is_validation = origin.is_validation || cell.is_validation();
     const bool is_trained = is_refit || !is_validation;
     if (is_validation) {

@@ -22,6 +22,9 @@ namespace dsgd::shuffle {
 
 using proto::ingest::RowFacts;
 
+// The key of the cell that sums those of a partition which are in a pool (cell_pools.h).
+inline constexpr int64_t kPooledCell = INT64_MAX;
+
 // Returns 0 for the value 1, 1 for another integer below 256, and otherwise 4.
 inline uint32_t GetValueByteCount(float value) {
   if (value == 1) return 0;
@@ -92,6 +95,7 @@ void MergeSplitFacts(const Source& source, Sum& sum) {
   sum.mutable_pair_sample()->Assign(sample.begin(), sample.end());
 }
 
+void MergeCell(const proto::ingest::TimeCell& cell, proto::ingest::TimeCell& sum);
 // Both are of one partition in one job. The order of calls does not affect `sum`.
 void MergeRowFacts(const RowFacts& facts, RowFacts& sum);
 

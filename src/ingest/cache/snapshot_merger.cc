@@ -225,6 +225,7 @@ SnapshotMerger::SnapshotMerger(PartitionCache& cache, SnapshotsBySource snapshot
     partition.set_key(planned.key());
     *partition.mutable_facts() = entry->second;
   }
+  *next_header_.mutable_cell_pools() = totals.cell_pools();
   next_format_.emplace(next_header_);
   weigher_.emplace(plan, next_header_, facts.pair_rules, context.spec.options);
   row_checksum_.emplace(next_header_, item_table.GetBase(), context.executor);

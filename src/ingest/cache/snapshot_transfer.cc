@@ -6,6 +6,7 @@
 
 #include "base/proto.h"
 #include "ingest/shuffle/sorted_id_table.h"
+#include "ingest/shuffle/totals.h"
 #include "model/options.h"
 
 namespace dsgd::shuffle {
@@ -19,7 +20,8 @@ enum PieceKind : uint8_t {
   kBlockPiece,
   kPieceKindCount
 };
-constexpr uint32_t kFirstSnapshotKey = kMaxGridSize;
+constexpr uint32_t kPairSampleKey = kMaxGridSize;
+constexpr uint32_t kFirstSnapshotKey = kPairSampleKey + 1;
 
 ItemSet FindUsedItems(const Snapshot& part, Executor& executor) {
   const RowFormat format(part.header);
@@ -39,6 +41,7 @@ void SendPart(Snapshot part, Executor& executor,
               const std::function<void(PieceKind, std::string_view)>& send) {
   for (SnapshotHeader::Partition& partition : *part.header.mutable_partitions())
     partition.mutable_facts()->clear_pair_sample();
+  part.header.clear_cell_pools();
   send(kHeaderPiece, part.header.SerializeAsString());
   const ItemSet items = FindUsedItems(part, executor);
   send(kItemSetPiece, EncodeItemSet(items).AsText());
@@ -88,7 +91,29 @@ std::optional<Snapshot> SendSnapshotParts(const Snapshot& snapshot, const CacheP
   return own_part;
 }
 
-bool IsSnapshotBundle(const Buffer& bundle) { return GetFirstKey(bundle) >= kFirstSnapshotKey; }
+void SendPairSamples(Totals& totals, uint32_t worker_count, const Outbox& outbox) {
+  std::map<uint32_t, Totals> samples_by_worker;
+  for (auto& [index, facts] : *totals.mutable_partitions()) {
+    if (facts.pair_sample().empty()) continue;
+    (*samples_by_worker[index % worker_count].mutable_partitions())[index]
+        .mutable_pair_sample()
+        ->Swap(facts.mutable_pair_sample());
+  }
+  for (const auto& [worker, samples] : samples_by_worker)
+    SendPieces({{worker, kPairSampleKey, samples.SerializeAsString()}}, outbox);
+}
+
+bool IsSnapshotBundle(const Buffer& bundle) { return GetFirstKey(bundle) >= kPairSampleKey; }
+
+Totals TakePairSamples(std::vector<Buffer>& bundles) {
+  const auto samples = std::ranges::stable_partition(
+      bundles, [](const Buffer& bundle) { return GetFirstKey(bundle) != kPairSampleKey; });
+  const Pieces pieces = UnpackBundles({samples.begin(), samples.end()}, kPairSampleKey, 1)[0];
+  bundles.erase(samples.begin(), samples.end());
+  Totals sum;
+  for (const Buffer& piece : pieces) MergeTotals(ParseProto<Totals>(piece.AsText()), sum);
+  return sum;
+}
 
 void AddSnapshotBundles(std::vector<Buffer> bundles, const CachePlan& plan,
                         SnapshotsBySource& snapshots) {

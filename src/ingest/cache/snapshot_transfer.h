@@ -12,6 +12,7 @@
 #include "engine/grid.h"
 #include "ingest/cache/snapshot.h"
 #include "ingest/shuffle/bundle.h"
+#include "ingest/shuffle/shuffle.pb.h"
 
 namespace dsgd::shuffle {
 
@@ -25,7 +26,15 @@ std::optional<Snapshot> SendSnapshotParts(const Snapshot& snapshot, const CacheP
                                           const std::function<void()>& before_send,
                                           const Outbox& outbox);
 
+// Moves the pair sample of each partition from `totals` to one worker. With the other facts, worker
+// 0 would receive a sample per worker and partition.
+void SendPairSamples(proto::ingest::Totals& totals, uint32_t worker_count, const Outbox& outbox);
+
+// Whether it is from one of the above.
 bool IsSnapshotBundle(const Buffer& bundle);
+
+// Removes the bundles with samples, and returns the totals of those. Throws kCorruption.
+proto::ingest::Totals TakePairSamples(std::vector<Buffer>& bundles);
 
 // Throws kCorruption.
 void AddSnapshotBundles(std::vector<Buffer> bundles, const CachePlan& plan,

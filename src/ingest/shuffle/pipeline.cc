@@ -154,6 +154,7 @@ void Pipeline::AddReadTotals(const Totals& totals) {
 Buffer Pipeline::FinishReading(const NetworkWaiter& wait_for_network, const Outbox& outbox) {
   sender_->FlushCombinedPairs(CreateBatchCallback(wait_for_network), outbox);
   const std::lock_guard lock(read_mutex_);
+  SendPairSamples(read_totals_, context_.spec.worker_count, outbox);
   return Buffer::CopyFrom(read_totals_.SerializeAsString());
 }
 
@@ -190,6 +191,7 @@ void Pipeline::DiscardRatings() {
 }
 
 void Pipeline::SumReadTotals(RoundInput& input, const Outbox& /*outbox*/) {
+  context_.AddTotals(TakePairSamples(inbox_->snapshot_bundles));
   if (input.bundles.empty()) return;
   Totals sum;
   for (const Buffer& encoded : input.bundles)

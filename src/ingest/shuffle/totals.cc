@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "ingest/cache/row_facts.h"
+#include "ingest/cache/cell_pools.h"
 #include "ingest/shuffle/byte_stream.h"
 #include "ingest/shuffle/charts.h"
 #include "ingest/shuffle/group_counts.h"
@@ -33,8 +33,7 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   sum.set_input_row_count(sum.input_row_count() + totals.input_row_count());
   sum.set_validation_row_count(sum.validation_row_count() + totals.validation_row_count());
   MergeSplitFacts(totals, sum);
-  for (const auto& [index, facts] : totals.partitions())
-    MergeRowFacts(facts, (*sum.mutable_partitions())[index]);
+  MergePartitionFacts(totals, sum);
   sum.set_rating_count(sum.rating_count() + totals.rating_count());
   sum.set_excluded_user_count(sum.excluded_user_count() + totals.excluded_user_count());
   sum.set_training_count(sum.training_count() + totals.training_count());

@@ -142,6 +142,7 @@ GroupedRatings GroupRatings(ReceivedRatings previous, RoundContext& context, Rou
   facts.summary.skipped_row_count = input.totals.skipped_row_count();
   facts.read_totals = input.totals;
   facts.read_totals.clear_partitions();
+  facts.read_totals.clear_cell_pools();
   CheckTimeFormats(input.totals.content_evidence());
   CheckTrailers(input.totals.content_evidence());
   CheckIdSpellings(input.totals.content_evidence());

@@ -3,8 +3,11 @@
 #include <gtest/gtest.h>
 
 #include "ingest/cache/cache_planner.h"
+#include "ingest/cache/cell_pools.h"
 #include "ingest/cache/snapshot.h"
+#include "ingest/cache/snapshot_transfer.h"
 #include "ingest/shuffle/sorted_id_table.h"
+#include "ingest/shuffle/totals.h"
 #include "support/memory_input_source.h"
 #include "unit/ingest/decoded_dataset.h"
 #include "unit/ingest/simulated_ingest.h"
@@ -15,6 +18,39 @@ namespace {
 using Snapshots = std::vector<std::vector<Buffer>>;
 
 constexpr const char* kLog = "synthetic:users=150,days=20";
+
+// Each split is a partition, with a row on each of 10, 600 or 1,000 days in turn.
+class LongHistorySource final : public InputSource {
+ public:
+  explicit LongHistorySource(size_t partition_count) : partition_count_(partition_count) {}
+
+  InputListing ListSplits() const override {
+    InputListing listing;
+    for (uint32_t index = 0; index < partition_count_; ++index) {
+      listing.splits.push_back({.estimated_row_count = std::array{10U, 600U, 1000U}[index % 3],
+                                .descriptor = std::to_string(index),
+                                .partition = index});
+      listing.partitions.push_back({.key = std::to_string(index)});
+    }
+    return listing;
+  }
+
+  SplitSummary ReadSplit(const InputSplit& split,
+                         const std::function<void(const RatingBatch&)>& consume) const override {
+    RatingBatch batch;
+    for (uint64_t day = 0; day < split.estimated_row_count; ++day) {
+      batch.users.Append(IdView::FromUnsigned(std::stoul(split.descriptor) * 10 + day % 7));
+      batch.items.Append(IdView::FromUnsigned(day % 50));
+      batch.values.push_back(static_cast<float>(1 + day % 5));
+      batch.times.push_back(static_cast<RowTime>(11'000 - day) * kMicrosecondsPerDay);
+    }
+    consume(batch);
+    return {};
+  }
+
+ private:
+  const size_t partition_count_;
+};
 
 class PartitionCacheTest : public testing::Test {
  protected:
@@ -257,10 +293,13 @@ TEST_F(PartitionCacheTest, AReplacementMergesMoreRowsThanItMayRetain) {
     ingest.snapshots = first_snapshots;
     ingest.Run();
     ingest.snapshots[4].clear();
-    uint64_t sent_bytes = 0;
-    ingest.on_send = [&](Packet& packet) { sent_bytes += shuffle::CountBytes(packet.attachments); };
+    uint64_t received_bytes = 0;
+    ingest.links.on_deliver = [&](const Address&, const Address& receiver, Channel,
+                                  Packet& packet) {
+      if (receiver == "4") received_bytes += shuffle::CountBytes(packet.attachments);
+    };
     ASSERT_TRUE(ingest.Replace(4));
-    ingest.simulator.RunUntil([&] { return sent_bytes > step * uint64_t{300'000}; },
+    ingest.simulator.RunUntil([&] { return received_bytes > step * uint64_t{150'000}; },
                               std::chrono::minutes(1));
     if (ingest.Replace(7)) {
       FinishNight(spec, ingest);
@@ -271,6 +310,55 @@ TEST_F(PartitionCacheTest, AReplacementMergesMoreRowsThanItMayRetain) {
   // A further loss is refused only while the merged rows are incomplete.
   EXPECT_GT(refusal_count, 0);
   EXPECT_LT(refusal_count, 6);
+}
+
+TEST_F(PartitionCacheTest, NoWorkerReceivesAPairSamplePerWorkerAndPartition) {
+  constexpr uint32_t kWorkerCount = 8;
+  constexpr uint32_t kPartitionCount = 32;
+  shuffle::Totals totals;
+  for (uint32_t index = 0; index < kPartitionCount; ++index)
+    (*totals.mutable_partitions())[index].add_pair_sample(uint64_t{index} << 32);
+  std::vector<std::vector<Buffer>> bundles(kWorkerCount);
+  shuffle::SendPairSamples(totals, kWorkerCount, [&](const std::vector<shuffle::Bundle>& sent) {
+    for (const shuffle::Bundle& bundle : sent) bundles[bundle.destination].push_back(bundle.bytes);
+  });
+  for (const auto& [index, facts] : totals.partitions()) EXPECT_EQ(facts.pair_sample_size(), 0);
+  for (std::vector<Buffer>& received : bundles) {
+    EXPECT_EQ(shuffle::TakePairSamples(received).partitions_size(), kPartitionCount / kWorkerCount);
+    EXPECT_THAT(received, testing::IsEmpty());
+  }
+}
+
+TEST_F(PartitionCacheTest, PooledPartitionsSurviveReplacementsAndOlderSnapshots) {
+  constexpr uint32_t kWorkerCount = 3;
+  const auto create_spec = [&](size_t partition_count) {
+    return IngestSpec{.options = {.grid_size = kWorkerCount},
+                      .source = std::make_shared<LongHistorySource>(partition_count),
+                      .worker_count = kWorkerCount,
+                      .max_retained_bytes = UINT64_MAX,
+                      .cache = CacheSpec{UINT64_MAX}};
+  };
+  RunNight(create_spec(40));
+  const Snapshots older_snapshots = snapshots;
+  EXPECT_EQ(RunNight(create_spec(60)), 40);
+  const Snapshots first_snapshots = snapshots;
+  const shuffle::SnapshotHeader header = shuffle::Snapshot::Decode(snapshots[0]).header;
+  EXPECT_EQ(std::ranges::count_if(header.partitions(),
+                                  [](auto& entry) { return shuffle::IsPooled(entry.facts()); }),
+            40);
+  for (uint32_t worker = 0; worker < kWorkerCount; ++worker) {
+    snapshots = first_snapshots;
+    snapshots[worker] = older_snapshots[worker];
+    EXPECT_EQ(RunNight(create_spec(61)), 14);  // The older one has pooled fewer.
+    const IngestSpec spec = create_spec(62);
+    SimulatedIngest ingest(spec, worker);
+    ingest.snapshots = snapshots;
+    ingest.Run();
+    ingest.snapshots[worker].clear();
+    ASSERT_TRUE(ingest.Replace(worker));
+    FinishNight(spec, ingest);
+    EXPECT_EQ(RunNight(create_spec(63)), 62);
+  }
 }
 
 TEST_F(PartitionCacheTest, ACopyIsLoadedOnlyInPlaceOfALostSnapshot) {
