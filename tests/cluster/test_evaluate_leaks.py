@@ -102,8 +102,10 @@ def test_a_window_without_test_rows_is_named_as_the_cause(log, tmp_path):
     assert "--since and --until select the rows of --test too" in error
 
 
-def test_a_refitted_validation_file_is_refused_without_times(log, tmp_path):
-    evaluate = train(tmp_path, tmp_path / "earlier", "--validation", tmp_path / "later", "--refit")
+@pytest.mark.parametrize("options", [[], [SPLIT[0], "--validation-after=2026-03-03"]])
+def test_a_refitted_validation_file_is_refused_without_times(log, tmp_path, options):
+    validation = ["--validation", tmp_path / "later", "--refit"]
+    evaluate = train(tmp_path, tmp_path / "earlier", *validation, *options)
     inputs = ["--train", tmp_path / "earlier", "--test", tmp_path / "later"]
     assert "sampled test pairs" in run_dsgd(*evaluate, *inputs, expected_exit_code=1).stderr
 

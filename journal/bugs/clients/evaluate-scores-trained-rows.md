@@ -13,6 +13,6 @@ Without `--time-column`, that sample shows nothing about the file of `--validati
 Adding the file's pairs to it would make the gate count them as lost on the next night. So such a job also samples the pairs that only held-out rows have: a refit has trained them, and otherwise they are
 subtracted. The sample is taken from the merged pairs, since the facts of a cached day must not depend on the validation time.
 
-**Cost.** One hash per held-out pair and 8 KB of metadata. A job with both a validation time and a refit, as the nightly one, needs neither.
+**Cost.** One hash per held-out pair and 8 KB of metadata. A refit without a validation file, as in the nightly job, needs neither.
 
 **Tests.** `test_evaluate_leaks.py`.

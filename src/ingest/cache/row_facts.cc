@@ -171,6 +171,7 @@ proto::ingest::Totals ComputeReadTotals(const RowFacts& facts, RowOrigin origin,
     const bool is_validation = origin.is_validation || cell.is_validation();
     const bool is_trained = is_refit || !is_validation;
     if (is_validation) {
+      if (origin.is_validation) totals.set_has_validation_input_rows(true);
       totals.set_validation_row_count(totals.validation_row_count() + cell.row_count());
       first_validation_time =
           std::min(first_validation_time, cell.has_times() ? cell.first_time() : INT64_MIN);

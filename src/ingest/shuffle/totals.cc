@@ -54,6 +54,7 @@ void MergeTotals(const Totals& totals, Totals& sum) {
   MergeConcentrations(totals.concentrations(), *sum.mutable_concentrations());
   sum.mutable_stripes()->MergeFrom(totals.stripes());
   sum.mutable_unshared_buckets()->MergeFrom(totals.unshared_buckets());
+  if (totals.has_validation_input_rows()) sum.set_has_validation_input_rows(true);
   if (!totals.held_out_pair_sample().empty()) {
     const PairSample sample =
         MergePairSamples(sum.held_out_pair_sample(), totals.held_out_pair_sample());

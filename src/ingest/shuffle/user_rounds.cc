@@ -107,7 +107,10 @@ void CheckListedUsers(const InputFacts& facts, RoundContext& context) {
 // Sets the terms of DatasetSummary::held_out_pair_sample.
 void SampleHeldOutPairs(const RatingGroup& group, const GroupedRatings& ratings, bool is_refit,
                         Totals& totals) {
-  if (is_refit == ratings.facts.summary.has_validation_time) return;
+  const InputFacts& facts = ratings.facts;
+  const bool is_needed =
+      is_refit ? facts.read_totals.has_validation_input_rows() : facts.summary.has_validation_time;
+  if (!is_needed) return;
   PairSampler sampler;
   for (uint32_t user = 0; user < group.users.size(); ++user) {
     for (const ItemValue pair : (is_refit ? group.added : group.validation).GetRatings(user))
