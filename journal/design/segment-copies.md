@@ -32,11 +32,30 @@ The target has fewer items per user, so its calculated saving is 15%, or 4 s on 
 
 On 16 machines, with all but the last change, a night's copies took 10 s on the median worker and 23 s on the last, a receiver that lost 10 s to other tenants. No worker was declared dead in three jobs.
 
+## The night of 400M users
+
+On 64 machines a worker received 3.84 GB, in 16 s on the median worker and 31 s on the last. Two hosts exchange about 125 MB/s each way however many connections they use, and a host with three peers about 260.
+The bytes per unit below are of one segment of a second night (`synthetic:users=400000,items=480000`, 4 workers) after compression. The last column is calculated from them.
+
+| Buffers | Bytes | Share at that size |
+|---|---|---|
+| Training blocks | 2.7 per pair; 3.3 with the larger stripes | 73% |
+| The previous version's item rows, with their ids | 260 per item | 14% |
+| User ids | 20 per user | 7% |
+| Routes, item ids, counts, groups, trends and the samples | | 6% |
+
+The first pass reads the rows, and nothing else can be rebuilt once two holders are lost, so none of it can wait. A block has 21.4 bits per pair, and its gaps and codes have an entropy of 18.6.
+
+**Blocks now travel while the stripes are built.** Each half of a segment's stripes goes to the standby that would fetch it from the owner, on the stream of ingest. The copy omits the buffers that have arrived, and nothing else depends on them.
+On four local workers with links of 20 MB/s, the copies took 2.0, 1.9 and 1.9 s instead of 2.3, 2.2 and 2.3, which is about the time from the first built stripe to the placement. That time is 4 to 6 s on 64 machines (calculated).
+A standby holds at most one segment's blocks more during the last rounds, and drops them when ingest lacks memory.
+
 ## Not built
 
 | Option | Calculated effect | Why not |
 |---|---|---|
-| Send each stripe to the probable standbys once it is built | 2 s: the 3 to 4 s until ingest ends, on hosts that lack CPU time then too | A second protocol for copies, beside the recovery of ingest |
+| Start the first user epoch once two workers have each segment, with the third as a late replica | 7 s | Two crashes would lose ratings that computed blocks depend on, and with them the attempt |
+| Entropy coding of blocks in transit | A tenth of the bytes | It costs more CPU time than their transfer, and the last hosts lack CPU time |
 | Train the first user epoch while the blocks arrive | Up to 15 s | One crash would lose ratings that finished blocks depend on, against P4 |
 | Start the passes that train nothing without the slowest standby | None | It must then run them, or fetch rows that are larger than the ratings |
 | Standbys read the previous item rows from their own shards | 0.4 GB of 4 | They would verify 4 GB of shards for those, and columns change between nights |

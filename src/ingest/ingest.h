@@ -95,6 +95,9 @@ struct IngestSpec {
   FetchedVersions fetched_versions;
   std::optional<CacheSpec> cache;    // Set on all workers or on none.
   bool keeps_trained_pairs = false;  // Whether to set SegmentData::trained_pairs.
+  // Receives StripeData::training.entries of each stripe, on the thread that has built it. The
+  // stripes are built from both ends of the segment inward. It may be empty.
+  std::function<void(const Grid&, uint32_t stripe, const Buffer&)> on_blocks_built;
   uint32_t max_direct_worker_count = kMaxDirectWorkerCount;
 };
 

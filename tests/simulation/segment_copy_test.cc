@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/proto.h"
 #include "simulation/script.h"
@@ -106,6 +107,34 @@ TEST_P(SegmentCopy, ARepairSurvivesACrashOfASource) {
         ExpectCommitInFirstAttempt(script);
       },
       EnlargeSegments, kSeedCount);
+}
+
+TEST(EarlyBlocks, EveryStandbyOmitsThemFromItsCopy) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const auto standbys = std::make_shared<std::set<std::pair<Address, uint32_t>>>();
+        SimulatedLinks::Observer& observer = script.cluster.links.on_send;
+        observer = [=, previous_observer = observer](const Address& sender, const Address& receiver,
+                                                     Channel channel, Packet& packet) {
+          if (previous_observer) previous_observer(sender, receiver, channel, packet);
+          if (channel != Channel::kRepair) return;
+          const auto message = ParseProto<proto::job::PeerMessage>(packet.header);
+          if (message.has_ratings_request() && !message.omitted_buffers().empty())
+            standbys->emplace(sender, message.ratings_request());
+        };
+        // The placement then leaves the blocks time to arrive.
+        for (const std::string& name : script.cluster.meta_names)
+          script.cluster.links.send_delays[name] = 100ms;
+        script.WaitForEpoch(1);
+        script.cluster.links.send_delays.clear();
+        EXPECT_EQ(standbys->size(), 2 * script.history.state.placement().segments_size());
+        ExpectCommitInFirstAttempt(script);
+      },
+      [](Scenario& scenario) {
+        EnlargeSegments(scenario);
+        scenario.max_task_delay = 1ms;
+      },
+      kSeedCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, SegmentCopy,

@@ -138,9 +138,13 @@ BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInpu
   result.segment.column_items = std::move(routes.column_items);
   result.segment.SummarizeRoutes();
   result.segment.stripes.resize(facts.layout.stripe_count);
-  context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
+  context.RunParallel(facts.layout.stripe_count, [&](size_t task) {
+    const size_t index = task % 2 == 0 ? task / 2 : facts.layout.stripe_count - 1 - task / 2;
     BuiltStripe built = BuildStripe(static_cast<uint32_t>(facts.layout.first_stripe + index),
                                     std::move(previous.users.groups[index]), stripe_context);
+    if (context.spec.on_blocks_built)
+      context.spec.on_blocks_built(facts.layout.grid, built.data.index,
+                                   built.data.training.entries);
     HomeColumn home = std::move(routes.home_columns[index]);
     built.data.item_ids = home.ids.Encode();
     built.data.head_stops = routes.head_stops;

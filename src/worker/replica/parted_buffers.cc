@@ -35,12 +35,18 @@ void WriteRatingsPart(RatingsPart part, PeerBatch& batch) {
   batch.message.set_ratings_part(part.index);
   batch.message.mutable_ratings_buffer_sizes()->Assign(part.buffer_sizes.begin(),
                                                        part.buffer_sizes.end());
+  batch.message.mutable_omitted_buffers()->Assign(part.omitted_buffers.begin(),
+                                                  part.omitted_buffers.end());
   batch.attachments = std::move(part.slices);
 }
 
 RatingsPart ReadRatingsPart(const PeerBatch& batch) {
   const auto& sizes = batch.message.ratings_buffer_sizes();
-  return {batch.message.ratings_part(), {sizes.begin(), sizes.end()}, batch.attachments};
+  const auto& omitted = batch.message.omitted_buffers();
+  return {batch.message.ratings_part(),
+          {sizes.begin(), sizes.end()},
+          batch.attachments,
+          {omitted.begin(), omitted.end()}};
 }
 
 PartedBuffers::PartedBuffers(std::vector<uint64_t> sizes, std::vector<Buffer> buffers)
@@ -55,19 +61,25 @@ uint32_t PartedBuffers::GetPartCount() const {
   return std::reduce(sizes_.begin(), sizes_.end()) / GetPartBytes(sizes_) + 1;
 }
 
-std::vector<PartedBuffers::Range> PartedBuffers::ListSlices(uint32_t part_index) const {
+std::vector<PartedBuffers::Range> PartedBuffers::ListSlices(
+    uint32_t part_index, const std::set<uint32_t>& omitted_buffers) const {
   std::vector<Range> ranges;
   uint64_t remaining_bytes = GetPartBytes(sizes_);
   uint64_t skipped_bytes = part_index * remaining_bytes;
   for (size_t buffer = 0; buffer < sizes_.size(); ++buffer) {
     const uint64_t offset = std::min(skipped_bytes, sizes_[buffer]);
     const uint64_t size = std::min(remaining_bytes, sizes_[buffer] - offset);
-    for (uint64_t start = 0; start < size; start += kMaxSliceBytes)
+    for (uint64_t start = 0; start < size && !omitted_buffers.contains(buffer);
+         start += kMaxSliceBytes)
       ranges.push_back({buffer, offset + start, std::min(kMaxSliceBytes, size - start)});
     skipped_bytes -= offset;
     remaining_bytes -= size;
   }
   return ranges;
+}
+
+bool PartedBuffers::IsPartWithin(uint32_t index, const std::set<uint32_t>& buffer_indices) const {
+  return ListSlices(index, buffer_indices).empty();
 }
 
 Buffer PartedBuffers::GetSlice(const Range& range) {
@@ -78,14 +90,14 @@ Buffer PartedBuffers::GetSlice(const Range& range) {
   return buffer.Slice(range.offset, range.size);
 }
 
-RatingsPart PartedBuffers::EncodePart(uint32_t index) {
+RatingsPart PartedBuffers::EncodePart(uint32_t index, const std::set<uint32_t>& omitted_buffers) {
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                      ZSTD_freeCCtx);
   if (!context) throw std::bad_alloc();
   std::vector<std::byte> frame(ZSTD_compressBound(kMaxSliceBytes));
-  RatingsPart part{index, sizes_};
+  RatingsPart part{index, sizes_, {}, omitted_buffers};
   std::optional<size_t> incompressible_buffer;
-  for (const Range& range : ListSlices(index)) {
+  for (const Range& range : ListSlices(index, omitted_buffers)) {
     Buffer& slice = part.slices.emplace_back(GetSlice(range));
     if (range.buffer == incompressible_buffer) continue;
     const size_t size = ZSTD_compressCCtx(context.get(), frame.data(), frame.size(), slice.data(),
@@ -101,7 +113,7 @@ RatingsPart PartedBuffers::EncodePart(uint32_t index) {
 
 void PartedBuffers::DecodePart(const RatingsPart& part) {
   constexpr std::string_view kSubject = "a part of a segment";
-  const std::vector<Range> ranges = ListSlices(part.index);
+  const std::vector<Range> ranges = ListSlices(part.index, part.omitted_buffers);
   RequireValid(!sizes_.empty() && ranges.size() == part.slices.size(), kSubject, "slice count");
   const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                      ZSTD_freeDCtx);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "base/buffer.h"
@@ -16,6 +17,7 @@ struct RatingsPart {
   uint32_t index = 0;
   std::vector<uint64_t> buffer_sizes;  // Of the whole encoding.
   std::vector<Buffer> slices;          // A slice that is shorter than its range is a zstd frame.
+  std::set<uint32_t> omitted_buffers;  // Their indices. They have no slices.
 };
 
 void WriteRatingsPart(RatingsPart part, PeerBatch& batch);
@@ -34,8 +36,11 @@ class PartedBuffers {
   // Call it after every part has been decoded.
   const std::vector<Buffer>& GetBuffers() const { return buffers_; }
 
+  // Whether the part has no bytes outside `buffer_indices`.
+  bool IsPartWithin(uint32_t index, const std::set<uint32_t>& buffer_indices) const;
+
   // The part is empty if `index` is beyond the last one.
-  RatingsPart EncodePart(uint32_t index);
+  RatingsPart EncodePart(uint32_t index, const std::set<uint32_t>& omitted_buffers = {});
   void DecodePart(const RatingsPart& part);  // Throws kCorruption.
 
  private:
@@ -45,7 +50,8 @@ class PartedBuffers {
     uint64_t size;
   };
 
-  std::vector<Range> ListSlices(uint32_t part_index) const;
+  std::vector<Range> ListSlices(uint32_t part_index,
+                                const std::set<uint32_t>& omitted_buffers) const;
   Buffer GetSlice(const Range& range);
 
   const std::vector<uint64_t> sizes_;

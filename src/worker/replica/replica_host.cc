@@ -189,6 +189,8 @@ void ReplicaHost::RequestParts(uint32_t segment, SegmentFetcher& fetcher) {
     PeerBatch request;
     request.message.set_ratings_request(segment);
     request.message.set_ratings_part(part);
+    request.message.mutable_omitted_buffers()->Assign(fetcher.GetKnownIndices().begin(),
+                                                      fetcher.GetKnownIndices().end());
     Send(node, Channel::kRepair, std::move(request));
   }
 }
@@ -279,9 +281,16 @@ void ReplicaHost::SendRatings(const PeerBatch& request, Slot& slot) {
   }
   const auto source = slot.fetcher ? slot.fetcher->GetTarget()
                                    : std::make_shared<PartedBuffers>(slot.data->Encode());
+  if (!slot.fetcher && message.ratings_part() == 0) {
+    for (const auto [index, key] : context_.find_early_keys(segment, source->GetBuffers())) {
+      proto::job::PeerMessage::EarlyBuffer& buffer = *reply->message.add_early_buffers();
+      buffer.set_index(index);
+      buffer.set_key(key);
+    }
+  }
   RunCopyTask(
-      [source, reply, index = message.ratings_part()] {
-        WriteRatingsPart(source->EncodePart(index), *reply);
+      [source, reply, part = ReadRatingsPart(request)] {
+        WriteRatingsPart(source->EncodePart(part.index, part.omitted_buffers), *reply);
       },
       [this, reply, is_awaited, node = message.sender()] {
         if (is_awaited()) Send(node, Channel::kRepair, std::move(*reply));
@@ -307,6 +316,8 @@ void ReplicaHost::AcceptPart(const PeerBatch& reply, Slot& slot) {
   if (!slot.fetcher) return;
   const uint32_t segment = reply.message.ratings_reply();
   const RatingsPart part = ReadRatingsPart(reply);
+  for (const auto& buffer : reply.message.early_buffers())
+    slot.fetcher->AddKnownBuffer(buffer.index(), context_.take_early_buffer(buffer.key()));
   if (slot.fetcher->AcceptPart(reply.message.sender(), part)) {
     const std::shared_ptr<PartedBuffers>& target = slot.fetcher->GetTarget();
     RunCopyTask([target, part] { target->DecodePart(part); },

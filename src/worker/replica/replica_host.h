@@ -33,6 +33,10 @@ struct ReplicaHostContext {
   std::function<Duration()> get_busy_time;  // As for LoadTable.
   // A replica has gained its ratings or its rows.
   std::function<void()> on_replicas_changed;
+  // As EarlyBlockSender::FindKeys and EarlyBlockReceiver::TakeBuffer.
+  std::function<std::map<uint32_t, uint64_t>(uint32_t segment, const std::vector<Buffer>&)>
+      find_early_keys;
+  std::function<Buffer(uint64_t key)> take_early_buffer;
 };
 
 class ReplicaHost {

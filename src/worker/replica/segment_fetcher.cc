@@ -1,5 +1,6 @@
 #include "worker/replica/segment_fetcher.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace dsgd {
@@ -45,11 +46,24 @@ std::vector<SegmentFetcher::Request> SegmentFetcher::TakeRequests() {
   return requests;
 }
 
+void SegmentFetcher::AddKnownBuffer(uint32_t index, Buffer buffer) {
+  if (!target_ && !buffer.empty()) known_buffers_[index] = std::move(buffer);
+}
+
 void SegmentFetcher::Restart(const std::vector<uint64_t>& buffer_sizes) {
-  target_ = std::make_shared<PartedBuffers>(buffer_sizes);
+  std::vector<Buffer> buffers(buffer_sizes.size());
+  known_indices_.clear();
+  for (const auto& [index, buffer] : known_buffers_) {
+    if (index >= buffers.size() || buffer.size() != buffer_sizes[index]) continue;
+    buffers[index] = buffer;
+    known_indices_.insert(index);
+  }
+  target_ = std::make_shared<PartedBuffers>(buffer_sizes, std::move(buffers));
   part_count_ = target_->GetPartCount();
-  const auto parts = std::views::iota(0U, part_count_);
-  missing_parts_ = {parts.begin(), parts.end()};
+  missing_parts_ = {0};
+  for (uint32_t part = 1; part < part_count_; ++part) {
+    if (!target_->IsPartWithin(part, known_indices_)) missing_parts_.insert(part);
+  }
   decoding_parts_.clear();
 }
 
@@ -59,6 +73,8 @@ bool SegmentFetcher::AcceptPart(uint32_t node, const RatingsPart& part) {
     Restart(part.buffer_sizes);
   }
   (node == owner_ ? owner_requests_ : other_requests_).erase(part.index);
+  // A reply to an earlier fetcher's request may omit other buffers.
+  if (!std::ranges::includes(known_indices_, part.omitted_buffers)) return false;
   if (missing_parts_.erase(part.index) == 0) return false;
   decoding_parts_.insert(part.index);
   return true;

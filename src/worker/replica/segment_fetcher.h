@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -24,6 +25,12 @@ class SegmentFetcher {
       : owner_(owner),
         other_member_(other_member),
         is_owner_order_ascending_(local_node < other_member) {}
+
+  // `buffer` has the content of the owner's buffer `index`, which is then not fetched. It has no
+  // effect after the first accepted part.
+  void AddKnownBuffer(uint32_t index, Buffer buffer);
+  // Returns the indices of the buffers that a request omits.
+  const std::set<uint32_t>& GetKnownIndices() const { return known_indices_; }
 
   // Returns the requests to send now.
   std::vector<Request> TakeRequests();
@@ -52,6 +59,8 @@ class SegmentFetcher {
   uint32_t owner_;
   std::optional<uint32_t> other_member_;
   bool is_owner_order_ascending_;
+  std::map<uint32_t, Buffer> known_buffers_;
+  std::set<uint32_t> known_indices_;  // Of those that `target_` has.
   std::shared_ptr<PartedBuffers> target_;
   uint32_t part_count_ = 0;  // 0 until the first reply, which is for part 0.
   std::set<uint32_t> missing_parts_ = {0};

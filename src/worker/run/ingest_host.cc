@@ -84,6 +84,9 @@ void IngestHost::SetPlacement(std::shared_ptr<const Placement> placement,
       StartSlot(index, replacements);
     }
   }
+  for (auto& [index, slot] : slots_) {
+    if (!placement_->segments().empty()) slot.block_sender->Stop();  // The copies have begun.
+  }
   for (PeerBatch& batch : std::exchange(early_batches_, {})) Receive(std::move(batch));
 }
 
@@ -153,6 +156,14 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
   spec.replacements = replacements;
   Slot& slot = slots_[index];
   slot.since_generation = hosts_[index].since_generation;
+  slot.block_sender.emplace(context_.worker.loop, context_.worker.copy_executor,
+                            std::bind_front(&IngestHost::SendBatch, this, index));
+  spec.on_blocks_built =
+      [&loop = context_.worker.loop,
+       send = slot.scope.Bind(std::bind_front(&IngestHost::SendEarlyBlocks, this, std::ref(slot)))](
+          const Grid& grid, uint32_t stripe, const Buffer& blocks) {
+        loop.Post(std::bind_front(send, grid, stripe, blocks));
+      };
   IngestCallbacks callbacks;
   callbacks.send = std::bind_front(&IngestHost::Send, this, index);
   callbacks.fetch_initial_shard = [this, &slot, shards = ListFetchedShards(context_.definition)](
@@ -177,7 +188,8 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
     if (result.segment) {
       slot.page_reservation = ReserveReplicaPages(
           *result.segment, GetRowBytes(context_.options), context_.definition.replica_count(),
-          context_.worker.link.GetIdentity().memory_limit_bytes, context_.executor);
+          early_blocks_.CountBytes(), context_.worker.link.GetIdentity().memory_limit_bytes,
+          context_.executor);
     }
     slot.result = std::move(result);
     StoreSnapshots();
@@ -256,17 +268,45 @@ void IngestHost::StoreSnapshots() {
   }
 }
 
+// The standbys are usually the preceding slots. As in SegmentFetcher, the one with the lower index
+// gets the first half from the owner.
+void IngestHost::SendEarlyBlocks(Slot& slot, const Grid& grid, uint32_t stripe,
+                                 const Buffer& blocks) {
+  const uint32_t segment = grid.GetSegment(stripe);
+  const uint32_t replica_count = std::min(context_.definition.replica_count(), grid.segment_count);
+  if (replica_count < 2 || !placement_->slot_moves().empty()) return;
+  const auto get_standby = [&](uint32_t distance) {
+    return (segment + grid.segment_count - distance) % grid.segment_count;
+  };
+  const auto [first, second] = std::minmax({get_standby(1), get_standby(replica_count - 1)});
+  const bool is_in_first_half =
+      2 * (stripe - grid.GetFirstStripe(segment)) < grid.GetStripeCount(segment);
+  slot.block_sender->SendBuffer(is_in_first_half ? first : second, stripe, blocks);
+}
+
+std::map<uint32_t, uint64_t> IngestHost::FindEarlyKeys(uint32_t segment,
+                                                       const std::vector<Buffer>& buffers) const {
+  if (!slots_.contains(segment)) return {};
+  return slots_.at(segment).block_sender->FindKeys(buffers);
+}
+
 void IngestHost::Send(uint32_t sender, uint32_t receiver, Packet packet,
                       std::function<void()> on_delivered) {
-  proto::job::PeerMessage message;
+  PeerBatch batch{.attachments = std::move(packet.attachments)};
+  batch.message.set_ingest_header(std::move(packet.header));
+  SendBatch(sender, receiver, std::move(batch), std::move(on_delivered));
+}
+
+void IngestHost::SendBatch(uint32_t sender, uint32_t receiver, PeerBatch batch,
+                           std::function<void()> on_delivered) {
+  proto::job::PeerMessage& message = batch.message;
   *message.mutable_run() = context_.run;
   message.set_generation(placement_->generation());
   message.set_sender(sender);
   message.set_ingest_receiver(receiver);
-  message.set_ingest_header(std::move(packet.header));
   const Address& peer = *peers_.insert(GetNode(*placement_, hosts_[receiver].node).address()).first;
   context_.network.Send(peer, Channel::kIngest,
-                        {message.SerializeAsString(), std::move(packet.attachments)},
+                        {message.SerializeAsString(), std::move(batch.attachments)},
                         std::move(on_delivered));
 }
 
@@ -276,6 +316,7 @@ void IngestHost::Receive(PeerBatch batch) {
     return early_batches_.push_back(std::move(batch));
   const auto slot = slots_.find(message.ingest_receiver());
   if (is_abandoned_ || slot == slots_.end()) return;
+  if (message.has_early_buffer_key()) return early_blocks_.Receive(batch);
   slot->second.ingest->Receive(message.sender(), {std::move(*message.mutable_ingest_header()),
                                                   std::move(batch.attachments)});
 }

@@ -14,6 +14,7 @@
 #include "base/release_handle.h"
 #include "ingest/ingest.h"
 #include "protocol/ingest_slots.h"
+#include "worker/replica/early_blocks.h"
 #include "worker/replica/peer_batch.h"
 #include "worker/worker.h"
 
@@ -48,6 +49,10 @@ class IngestHost {
 
   // Returns the segments that the slots have built.
   std::vector<std::shared_ptr<SegmentData>> ListSegments() const;
+  // As EarlyBlockSender::FindKeys and EarlyBlockReceiver::TakeBuffer.
+  std::map<uint32_t, uint64_t> FindEarlyKeys(uint32_t segment,
+                                             const std::vector<Buffer>& buffers) const;
+  Buffer TakeEarlyBuffer(uint64_t key) { return early_blocks_.TakeBuffer(key); }
   void DescribeState(proto::job::WorkerStatus& status) const;
   bool IsFetching() const;
   bool IsLoadingSnapshot() const;
@@ -57,12 +62,13 @@ class IngestHost {
     uint64_t since_generation = 0;
     std::unique_ptr<Ingest> ingest;
     std::optional<IngestResult> result;
+    std::optional<EarlyBlockSender> block_sender;
+    CallbackScope scope;
     ReleaseHandle heap_reservation;
     ReleaseHandle page_reservation;
     std::map<uint32_t, ReleaseHandle> shard_fetches;
     std::set<uint32_t> pending_shards;
     bool is_loading_snapshot = false;
-    CallbackScope scope;
   };
 
   IngestSpec CreateSpec(uint32_t index) const;
@@ -73,7 +79,10 @@ class IngestHost {
                     const SegmentStore::BufferCallback& on_loaded);
   void StoreSnapshots();
   void DisconnectFormerHosts(uint64_t previous_generation);
+  void SendEarlyBlocks(Slot& slot, const Grid& grid, uint32_t stripe, const Buffer& blocks);
   void Send(uint32_t sender, uint32_t receiver, Packet packet, std::function<void()> on_delivered);
+  void SendBatch(uint32_t sender, uint32_t receiver, PeerBatch batch,
+                 std::function<void()> on_delivered);
 
   const IngestHostContext context_;
   // The first pass waits for the copies to the standbys, but not for the stored segments.
@@ -81,6 +90,7 @@ class IngestHost {
   std::shared_ptr<const Placement> placement_;
   std::vector<SlotHost> hosts_;
   std::map<uint32_t, Slot> slots_;
+  EarlyBlockReceiver early_blocks_{context_.worker.loop, context_.worker.copy_executor};
   size_t assigned_count_ = 0;    // The slots that the placement gives to this worker.
   uint64_t snapshot_bytes_ = 0;  // These two are as in WorkerStatus.
   std::set<uint32_t> cached_slots_;

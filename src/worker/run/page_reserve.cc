@@ -24,8 +24,8 @@ ReleaseHandle ReservePages(uint64_t byte_count, uint64_t max_resident_bytes, siz
 }
 
 ReleaseHandle ReserveReplicaPages(const SegmentData& segment, size_t row_bytes,
-                                  uint32_t replica_count, uint64_t memory_limit_bytes,
-                                  Executor& executor) {
+                                  uint32_t replica_count, uint64_t copied_bytes,
+                                  uint64_t memory_limit_bytes, Executor& executor) {
   replica_count = std::min(replica_count, segment.grid.segment_count);
   size_t table_bytes = 0;
   for (const StripeData& stripe : segment.stripes) {
@@ -35,6 +35,7 @@ ReleaseHandle ReserveReplicaPages(const SegmentData& segment, size_t row_bytes,
   size_t byte_count = table_bytes;
   for (const Buffer& buffer : segment.Encode())
     byte_count += (replica_count - 1) * RoundDownToHugePages(buffer.size());
+  byte_count -= RoundDownToHugePages(std::min(byte_count - table_bytes, copied_bytes));
   const size_t cached_bytes = GetHugePageCacheBytes();
   if (cached_bytes > byte_count)
     executor.Submit([size = cached_bytes - byte_count] { ShrinkHugePageCache(size); });

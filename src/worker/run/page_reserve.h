@@ -16,10 +16,10 @@ namespace dsgd {
                                          size_t task_count, Executor& executor);
 
 // Resizes the cache likewise, to the rows of `replica_count` segments like `segment` and the data
-// of all but one. The first pass needs those pages in any case, so growth stops only at three
-// quarters of `memory_limit_bytes`.
+// of all but one, of which `copied_bytes` have arrived. The first pass needs those pages in any
+// case, so growth stops only at three quarters of `memory_limit_bytes`.
 [[nodiscard]] ReleaseHandle ReserveReplicaPages(const SegmentData& segment, size_t row_bytes,
-                                                uint32_t replica_count, uint64_t memory_limit_bytes,
-                                                Executor& executor);
+                                                uint32_t replica_count, uint64_t copied_bytes,
+                                                uint64_t memory_limit_bytes, Executor& executor);
 
 }  // namespace dsgd

@@ -131,7 +131,7 @@ void WorkerRun::ReceiveCommand(const proto::job::Command& command, const Buffer&
 }
 
 void WorkerRun::ReceiveFromPeer(PeerBatch batch) {
-  if (!batch.message.ingest_header().empty()) {
+  if (!batch.message.ingest_header().empty() || batch.message.has_early_buffer_key()) {
     if (ingest_) ingest_->Receive(std::move(batch));
   } else if (host_) {
     host_->Receive(std::move(batch));
@@ -195,7 +195,14 @@ void WorkerRun::CreateHost(uint32_t local_node,
           .run = id_,
           .has_lease = [this] { return context_.link.HasLease(); },
           .get_busy_time = [this] { return executor_.GetTaskTime() / executor_.GetThreadCount(); },
-          .on_replicas_changed = [this] { SendStatus(); }},
+          .on_replicas_changed = [this] { SendStatus(); },
+          .find_early_keys =
+              [this](uint32_t segment, const std::vector<Buffer>& buffers) {
+                return ingest_ ? ingest_->FindEarlyKeys(segment, buffers)
+                               : std::map<uint32_t, uint64_t>();
+              },
+          .take_early_buffer =
+              [this](uint64_t key) { return ingest_ ? ingest_->TakeEarlyBuffer(key) : Buffer(); }},
       segments);
 }
 

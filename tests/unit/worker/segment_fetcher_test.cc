@@ -77,6 +77,28 @@ TEST(SegmentFetcherTest, NeedsOnlyTheOwnerAndFollowsAChangeOfItsEncoding) {
   EXPECT_TRUE(HasFetched(fetcher, buffers));
 }
 
+TEST(SegmentFetcherTest, FetchesNoByteOfAKnownBuffer) {
+  const std::vector<Buffer> buffers = CreateBuffers({300'000, 2'000'000, 7, 3'000'000, 50});
+  SegmentFetcher fetcher(0, kOwner, std::nullopt);
+  fetcher.AddKnownBuffer(3, Buffer::CopyFrom(buffers[3].AsText()));
+  fetcher.AddKnownBuffer(1, CreateBuffers({5})[0]);  // Its size differs.
+  DeliverPart(fetcher, kOwner, PartedBuffers(buffers).EncodePart(0));
+  DeliverPart(fetcher, kOwner, PartedBuffers(buffers).EncodePart(1, {1}));  // It is ignored.
+  size_t byte_count = 0;
+  size_t part_count = 0;
+  for (int step = 0; step < 20; ++step) {
+    for (const auto [node, index] : fetcher.TakeRequests()) {
+      const RatingsPart part = PartedBuffers(buffers).EncodePart(index, fetcher.GetKnownIndices());
+      for (const Buffer& slice : part.slices) byte_count += slice.size();
+      ++part_count;
+      DeliverPart(fetcher, node, part);
+    }
+  }
+  EXPECT_TRUE(HasFetched(fetcher, buffers));
+  EXPECT_LT(byte_count, 2'000'000);
+  EXPECT_LE(part_count, 8);
+}
+
 TEST(SegmentFetcherTest, RejectsAPartOfTheWrongSize) {
   SegmentFetcher fetcher(0, kOwner, std::nullopt);
   EXPECT_THROW(DeliverPart(fetcher, kOwner, {0, {100}, CreateBuffers({101})}), Error);
