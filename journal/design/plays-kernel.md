@@ -6,7 +6,7 @@ five cache lines for every pair: 42 to 53 ns at rank 128 in the shape of a job o
 fewer bytes, with bits that depend on no wave, thread or instruction set.
 
 **Result.** The time fell by a factor of 1.5 to 1.9, to 26 to 28 ns on a fully loaded machine, so the goal is missed. A row travels in 36 bytes, and in
-about 21 in the last epoch.
+about 21 in the last epoch. [Sketches and samples](user-epoch-bytes.md) have since halved that time and removed most of the bytes.
 
 ## Design
 
@@ -17,8 +17,8 @@ about 21 in the last epoch.
 | Whitening | An item becomes z = H M^-1/2 y, and a user u = H M^1/2 x. M is the diagonal penalty, and H a Hadamard transform | A step is then u += c z. After H the factors are nearly normal, so one scale per row suffices |
 | Packed items | 32 bits for the scale, norm and width, then bit planes: 7 at full precision, and 1 to 3 for compact items | A row's size follows from its header, and decoding is one masked addition per plane and vector |
 | Table | A byte per factor at full precision, and 4 bits for compact items. Levels are odd, so their lowest bits hold the header | A compact row of rank 128 is one cache line, and 60M take 3.8 GB |
-| Play queue | Decodes a wave's blocks into buckets of 1,024 users. Each is sorted by user in the L2 cache, and its users by their number of plays | No second copy of the pairs is stored. A queue has at most 4M plays of 12 bytes |
-| Batches | 32 users take one step each: exact integer dot products, the coefficients in vectors, and 16-bit updates | Their rows stay in the L1 cache, and their latencies overlap |
+| Play queue | Decodes a wave's blocks into buckets of 1,024 users. Each is sorted by user in the L2 cache, and its users by their number of plays | No second copy of the pairs is stored. A queue has at most 6M plays of 8 bytes |
+| Batches | 32 users take one step each, and a finished one is replaced at once: exact integer dot products, the coefficients in vectors, and 16-bit updates | Their rows stay in the L1 cache, and their latencies overlap |
 
 A user takes its plays in the order of the blocks, and its whole state is in its row after every step: the factors, the range, and its sums of errors and weights.
 So neither waves nor batches change a bit. The prior is added after the last play, and the errors are summed there, in the order of the users.
@@ -63,7 +63,7 @@ Small changes alternated by bucket within one process, because separate runs var
 | Failed: bursts of 64 to 2,048 items, and prefetching to L2 first | Within 0.5 |
 | Failed: buckets of 512, 2,048 or 4,096 users | Within the noise of separate runs |
 
-Not built: refilling the lanes of finished users, entries of 8 bytes, and a table in order of popularity, which gained 1 to 4% in a prototype.
+Not built: a table in order of popularity, which gained 1 to 4% in a prototype.
 That prototype took 10.4 against 33.5 on a lightly loaded machine, but with the pairs stored in user order, at 8 bytes instead of 3. Its changes paid only together:
 alone, 8-bit rows gave 25.4, interleaved users 25.8, and integer steps 33.3.
 

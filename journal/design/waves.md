@@ -18,7 +18,7 @@ to it. A user epoch supplies waves, which the engine runs like blocks, so snapsh
 | `ColumnServer` | Selects the rows in a task, and has at most 48 MiB of replies undelivered |
 | `WaveRunner` | Keeps two or three waves in reused storage |
 
-- **Size of a wave.** An epoch has one wave per 8 plays of the mean user, up to 8. It has more, up to 32, if two would not fit into the memory that the estimate has for
+- **Size of a wave.** An epoch has one wave per 20 plays of the mean user ([at first 8](user-epoch-bytes.md)), up to 8. It has more, up to 32, if two would not fit into the memory that the estimate has for
   the ring's parcels and for a checkpoint. `dsgd train` runs one wave at a time, of at least a sixth of the items.
 - **Overlap.** Stripes that span n columns take d + n - 1. With adjacent segments, the repeated columns are the worker's own.
 - **Joins.** A snapshot holds the stripes' positions and the packed columns, but no waves. The planner treats a joiner as stripes that are behind. An owner without the

@@ -325,7 +325,8 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
     solver.slices_tail_items = is_short && epoch_count == 1 && schedule.epochs_planned() >= 4 &&
                                options.early_stopping_epochs == 0;
     if (solver.slices_tail_items) solver.tail_error_share = 0.15F;
-    // Self weights cancel an item's own row, and not its sample.
+    // journal/design/user-epoch-bytes.md. Self weights cancel an item's own row, and not its
+    // sample.
     constexpr float kMinItemNormRatio = 2;
     if (is_last || !HasSparseUsers(summary)) solver.min_item_norm_ratio = kMinItemNormRatio;
     if (is_short && epoch_count == 0) solver.sketch_norm = kInitialNorm * solver.fixed_scale;

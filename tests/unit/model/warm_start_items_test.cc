@@ -8,6 +8,7 @@
 
 #include "model/schedule/hyperparameters.h"
 #include "model/schedule/warm_start.h"
+#include "support/serial_trainer.h"
 #include "unit/model/test_models.h"
 
 namespace dsgd {
@@ -175,6 +176,16 @@ TEST_F(WarmStartItemsTest, AModelOfOtherOptionsOrAnOlderReleaseGivesAColdStart) 
     EXPECT_THAT(GetWarnings(model), testing::HasSubstr(cause));
     EXPECT_EQ(TrainWarm(model).metadata["warm_start_share"], 1);
   }
+}
+
+TEST_F(WarmStartItemsTest, AStartThatOnlyRotatesTrainsAfterOnePass) {
+  TrainingOptions options = kOptions;
+  options.initialization = Initialization::kRandom;
+  const TestGrid grid = AddInitialShards(grid_, cold_.shards);
+  const PassSpec first = CreateFirstPassFromJson(options, grid.summary, cold_.metadata);
+  std::vector<StripeRows> rows(grid.stripes.size());
+  const std::string statistics = serial::RunPass(options, grid.summary, grid.stripes, first, rows);
+  EXPECT_EQ(CreateNextPass(options, grid.summary, first, statistics).trained_epoch, 1);
 }
 
 TEST_F(WarmStartItemsTest, FewItemsPerDimensionGiveAColdStart) {

@@ -1,4 +1,5 @@
-// The first epoch of a short schedule, which reads random items (journal/design/plays-kernel.md).
+// The first epoch of a short schedule, which reads random items
+// (journal/design/user-epoch-bytes.md).
 //
 // Any rows without correlations serve as those, so an item becomes a sketch: one run of
 // kSketchSize factors of equal magnitude, and zeros. Its code has 16 bits: the signs, and above
