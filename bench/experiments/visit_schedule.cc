@@ -2,13 +2,14 @@
 // epoch's time over the larger of two bounds: its blocks on the cores, or its columns on the links.
 // Then follow the item tables that a worker receives, and the share of witness copies.
 //
-//   visit_schedule [PARTS]    PARTS replaces CountColumnParts.
+//   visit_schedule [PREFIX [PARTS]]    PREFIX selects cases, and PARTS replaces CountColumnParts.
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/hash.h"
 #include "engine/visit_policy.h"
@@ -25,6 +26,7 @@ struct Case {
   double pair_count;
   double item_count;
   double link_bytes_per_second;
+  double pair_bytes_per_second = INFINITY;
 };
 
 constexpr double kRowBytes = 110;
@@ -63,21 +65,24 @@ void RunCase(const Case& test_case, std::optional<uint32_t> part_count) {
   const double workers = test_case.worker_count;
   const double grid_size = test_case.grid_size;
   const double total_seconds = test_case.pair_count * kPairSeconds / test_case.thread_count;
-  VisitClusterShape shape{.worker_count = test_case.worker_count,
-                          .grid_size = test_case.grid_size,
-                          .part_count = part_count.value_or(
-                              CountColumnParts({test_case.grid_size, test_case.worker_count},
+  VisitClusterShape shape{
+      .worker_count = test_case.worker_count,
+      .grid_size = test_case.grid_size,
+      .part_count =
+          part_count.value_or(CountColumnParts({test_case.grid_size, test_case.worker_count},
                                                static_cast<uint64_t>(test_case.pair_count))),
-                          .thread_count = test_case.thread_count,
-                          .visit_thread_count = 1,
-                          .audit_fraction = kAuditFraction,
-                          .block_seconds = total_seconds / grid_size / grid_size,
-                          .column_seconds = test_case.item_count / grid_size * kRowBytes /
-                                            test_case.link_bytes_per_second,
-                          .delay_seconds = test_case.thread_count > 1 ? 1e-3 : 1e-4};
+      .thread_count = test_case.thread_count,
+      .visit_thread_count = 1,
+      .audit_fraction = kAuditFraction,
+      .block_seconds = total_seconds / grid_size / grid_size,
+      .column_seconds =
+          test_case.item_count / grid_size * kRowBytes / test_case.link_bytes_per_second,
+      .pair_column_seconds =
+          test_case.item_count / grid_size * kRowBytes / test_case.pair_bytes_per_second,
+      .delay_seconds = test_case.thread_count > 1 ? 1e-3 : 1e-4};
   const double core_seconds = total_seconds / workers;
   const double link_seconds = (workers / 3 + 2) * grid_size / workers * shape.column_seconds;
-  fmt::print("{:18} {:2} parts, cores {:5.2f} s, links {:5.2f} s", test_case.name, shape.part_count,
+  fmt::print("{:21} {:2} parts, cores {:5.2f} s, links {:5.2f} s", test_case.name, shape.part_count,
              core_seconds, link_seconds);
   const auto run = [&](const char* name, const VisitClusterShape& variant) {
     VisitCluster cluster(variant);
@@ -107,8 +112,12 @@ void RunCase(const Case& test_case, std::optional<uint32_t> part_count) {
 
 int main(int argument_count, char** arguments) {
   std::optional<uint32_t> part_count;
-  if (argument_count > 1) part_count = std::stoi(arguments[1]);
+  const std::string prefix = argument_count > 1 ? arguments[1] : "";
+  if (argument_count > 2) part_count = std::stoi(arguments[2]);
   for (const dsgd::Case& test_case : {
+           dsgd::Case{"64 x 8, 300 MB/s, 125", 64, 8, 2048, 27e9, 55e6, 300e6, 125e6},
+           dsgd::Case{"64 x 8, 300 MB/s", 64, 8, 2048, 27e9, 55e6, 300e6},
+           dsgd::Case{"16 x 8, 300 MB/s, 125", 16, 8, 512, 1.5e9, 11e6, 300e6, 125e6},
            dsgd::Case{"128 x 8, 200 MB/s", 128, 8, 3072, 52e9, 100e6, 200e6},
            dsgd::Case{"128 x 8, 3 GB/s", 128, 8, 3072, 52e9, 100e6, 3e9},
            dsgd::Case{"40 x 8, 400 MB/s", 40, 8, 2048, 25e9, 60e6, 400e6},
@@ -119,6 +128,6 @@ int main(int argument_count, char** arguments) {
            dsgd::Case{"8 x 1, local", 8, 1, 192, 400e6, 2e6, 2e9},
            dsgd::Case{"4 x 8, 200 MB/s", 4, 8, 320, 1e9, 4e6, 200e6},
        }) {
-    dsgd::RunCase(test_case, part_count);
+    if (std::string_view(test_case.name).starts_with(prefix)) dsgd::RunCase(test_case, part_count);
   }
 }

@@ -74,6 +74,26 @@ and on 128 workers with 3 GB/s and changing slow hosts 1.4 times the bound inste
 **On machines.** With parts and backlogs, the two item epochs of the target's event log on 128 x 8 cores took 28.8 and 27.9 s, for 3.4 and 4.1 GB per worker (one job). The 44 s above were for 3.2 GB of another input on other hosts.
 Links and stolen CPU time are now half of the time, and waiting 12 to 15%. Smaller clusters were not measured again.
 
+## Limits between two hosts
+
+The shared machines carry [about 125 MB/s between two hosts](../measurements/links-of-a-night.md), and 300 to six. A lane uses one peer, and its sender left it only once 24 more parts waited for that link.
+An undelivered part now counts three times. The model has 64 workers and 27B pairs; each cell is the time over the bound of links of 300 MB/s.
+
+| Weight | 125 MB/s per pair | No such limit | Item tables received, with the limit |
+|---|---|---|---|
+| 1 | 1.84 | 1.11 | 0.40 |
+| **3** | 1.36 | 1.22 | 0.45 |
+| 8 | 1.41 | 1.41 | 0.50 |
+| 16 times the root of the count | 1.32 | 1.27 | 0.48 |
+
+So it costs a tenth where a host's own link is the limit, and a test's bound on those copies rose from 1.1 to 1.15 times the least. On 32 machines the item epochs took 12.4 and 12.4 s with it, and 13.6 and 13.0 s without (one night each); their rows had shrunk by then, and the cores were 75% busy.
+
+| Option | Why not |
+|---|---|
+| S/8 per segment for every sender | On 12 machines, 4.7 and 4.4 s instead of 3.7 and 3.4: the noise of the backlogs shortened visits too |
+| A window of 12 MB per peer instead of 3 | No change there |
+| Every other column travels backwards | Two peers without further bytes, but another serial order, which the ring cannot run |
+
 ## The default
 
 From six workers a window has 16 visits or more at the default d, so visits are the default there, with 1% audited. On four the model gives 4.3 s, and the ring's cores alone need 4.7. With one replica the ring stays, since it repeats nothing and skips rows.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -23,9 +24,10 @@ struct VisitClusterShape {
   size_t thread_count = 8;
   size_t visit_thread_count = SIZE_MAX;  // The most that one visit can use.
   double audit_fraction = 0;
-  double block_seconds = 1e-5;   // On all threads of a worker.
-  double column_seconds = 0.02;  // On a link, which carries one part at a time each way.
-  double delay_seconds = 1e-4;   // One way.
+  double block_seconds = 1e-5;     // On all threads of a worker.
+  double column_seconds = 0.02;    // On a link, which carries one part at a time each way.
+  double pair_column_seconds = 0;  // The least between two workers, if the network limits that.
+  double delay_seconds = 1e-4;     // One way.
   // Returns by how much a worker's visits are slower at a time.
   std::function<double(uint32_t worker, double seconds)> get_slowdown = [](uint32_t, double) {
     return 1.0;
@@ -41,7 +43,8 @@ class VisitCluster {
  public:
   struct Worker {
     std::unique_ptr<VisitProtocol> protocol;
-    std::vector<double> cpu_idle_at;  // By group of threads.
+    std::vector<double> cpu_idle_at;                         // By group of threads.
+    std::map<uint32_t, std::deque<VisitBatch>> send_queues;  // By receiver. They take turns.
     double sender_idle_at = 0;
     double receiver_idle_at = 0;
     uint64_t block_count = 0;
@@ -164,17 +167,31 @@ class VisitCluster {
       ++(state.is_for_trainer()                 ? trainer_copy_count
          : state.position() == shape_.grid_size ? final_copy_count
                                                 : witness_copy_count);
-      const double start = std::max(workers[sender].sender_idle_at, seconds_);
-      workers[sender].sender_idle_at = start + GetPartSeconds(sender);
-      // The receiver's link takes the packet in the order in which the transfers start.
-      events_.emplace(start, [this, sender, receiver, batch = std::move(batch)] {
-        double& idle_at = workers[receiver].receiver_idle_at;
-        idle_at = std::max(idle_at, seconds_) + GetPartSeconds(receiver);
-        Deliver(sender, receiver, batch, std::max(idle_at, seconds_ + GetPartSeconds(sender)));
-      });
+      std::deque<VisitBatch>& queue = workers[sender].send_queues[receiver];
+      queue.push_back(std::move(batch));
+      if (queue.size() == 1) TransferState(sender, receiver);
       return;
     }
     Deliver(sender, receiver, std::move(batch), seconds_);
+  }
+
+  void TransferState(uint32_t sender, uint32_t receiver) {
+    const double start = std::max(workers[sender].sender_idle_at, seconds_);
+    workers[sender].sender_idle_at = start + GetPartSeconds(sender);
+    const double end = std::max(workers[sender].sender_idle_at,
+                                seconds_ + shape_.pair_column_seconds / shape_.part_count);
+    // The receiver's link takes the packet in the order in which the transfers start.
+    events_.emplace(start, [this, sender, receiver, end] {
+      double& idle_at = workers[receiver].receiver_idle_at;
+      idle_at = std::max(idle_at, seconds_) + GetPartSeconds(receiver);
+      Deliver(sender, receiver, workers[sender].send_queues[receiver].front(),
+              std::max(idle_at, end));
+    });
+    events_.emplace(end, [this, sender, receiver] {
+      std::deque<VisitBatch>& queue = workers[sender].send_queues[receiver];
+      queue.pop_front();
+      if (!queue.empty()) TransferState(sender, receiver);
+    });
   }
 
   void Deliver(uint32_t sender, uint32_t receiver, VisitBatch batch, double sent_at) {

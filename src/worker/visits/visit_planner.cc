@@ -12,6 +12,10 @@ namespace {
 // A larger window would only take memory.
 constexpr uint32_t kMaxWindowVisitCount = 48;
 
+// A network may limit the rate between two hosts, so a queue for one trainer counts more than its
+// backlog (journal/design/visit-parts.md).
+constexpr uint32_t kUndeliveredPartWeight = 3;
+
 }  // namespace
 
 VisitPlanner::VisitPlanner(VisitParameters parameters, std::shared_ptr<const Placement> placement)
@@ -102,7 +106,7 @@ uint32_t VisitPlanner::SelectTrainer(uint32_t column, uint32_t position, bool is
     }
     // A backlog may justify two holders in one failure domain, but not all of them.
     const size_t deficit = rule_.MeasureDeficit(nodes);
-    const double cost = peer.backlog + peer.undelivered_count +
+    const double cost = peer.backlog + kUndeliveredPartWeight * peer.undelivered_count +
                         2 * segment_cost * static_cast<double>(deficit) -
                         stripe_cost * GetReach(node, column, position);
     return std::tuple(!IsInSync(*placement_, segment, node),

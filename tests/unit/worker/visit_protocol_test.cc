@@ -56,7 +56,7 @@ TEST(VisitScheduleTest, BusyLinksCarryFewWitnessCopiesAndWorkersKeepFewStates) {
     max_state_count = std::max(max_state_count, cluster.CountStates(worker));
   };
   cluster.RunEpoch();
-  EXPECT_LT(cluster.trainer_copy_count, 1.1 * kShape.grid_size * kShape.worker_count / 3);
+  EXPECT_LT(cluster.trainer_copy_count, 1.15 * kShape.grid_size * kShape.worker_count / 3);
   EXPECT_LT(cluster.witness_copy_count, cluster.trainer_copy_count / 8);
   EXPECT_LT(max_state_count, 24);
 }
@@ -103,6 +103,13 @@ TEST(VisitScheduleTest, PartsAvoidSlowLinks) {
   shape.link_slowdowns.assign(shape.worker_count, 1);
   for (const uint32_t worker : {0, 8, 16}) shape.link_slowdowns[worker] = 4;
   EXPECT_LT(VisitCluster(shape).RunEpoch(), 2.5 * clean_seconds);
+}
+
+TEST(VisitScheduleTest, PartsUseSeveralTrainersIfEachPairOfWorkersIsLimited) {
+  VisitClusterShape shape{.worker_count = 48, .grid_size = 192, .part_count = 6};
+  const double clean_seconds = VisitCluster(shape).RunEpoch();
+  shape.pair_column_seconds = 2.4 * shape.column_seconds;
+  EXPECT_LT(VisitCluster(shape).RunEpoch(), 1.3 * clean_seconds);
 }
 
 // A report of the network may concern the packets of an earlier generation.
