@@ -143,7 +143,7 @@ void SegmentState::InstallStripe(uint32_t index, const proto::engine::StripeProg
                     rows.best_items.size() == rows.items.size()),
                kSnapshotSubject, "number of best rows");
   RequireValid(rows.user_whitening.empty() ||
-                   rows.user_whitening.size() == PadToGroups(options_.rank) * sizeof(float),
+                   rows.user_whitening.size() == (PadToGroups(options_.rank) + 1) * sizeof(float),
                kSnapshotSubject, "user whitening");
   stripe.finished_sub_epochs = progress.finished_sub_epochs();
   stripe.summary = {.block_count = progress.block_count(),

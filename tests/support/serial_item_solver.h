@@ -45,10 +45,8 @@ class ItemSolver {
   }
 
  private:
-  static constexpr float kSumUnit = 128 / kCoefficientSum;
-
   struct Term {
-    const int8_t* user;
+    std::vector<int> user;
     float step;
     float error;
     float squared_weight;
@@ -71,19 +69,28 @@ class ItemSolver {
     return std::ilogb(std::clamp(spacing / GetItemQuantum(item.state), 1.0F, kMaxSpacingQuanta));
   }
 
+  int ReadHighPart(const int8_t* bytes, size_t k) const {
+    if (plan_.user_bits == 8) return bytes[k];
+    const size_t group = k / kGroupSize;
+    const int8_t byte = bytes[group / 4 * 64 + k % kGroupSize * 2 + (group % 4 < 2 ? 1 : 0)];
+    return static_cast<int8_t>(byte * (group % 2 == 0 ? 1 : 16)) >> 4;
+  }
+
   Term ComputeTerm(const Rating& rating, const Buffer& users, const Row& item) const {
-    const int8_t* const user =
-        &users.AsSpan<int8_t>()[GetHighBytesOffset(plan_.layout, rating.user)];
+    const int8_t* const bytes =
+        &users.AsSpan<int8_t>()[GetHighBytesOffset(plan_.layout, plan_.user_bits, rating.user)];
+    std::vector<int> user;
+    for (size_t k = first_factor_; k < first_factor_ + width_; ++k) user.push_back(ReadHighPart(bytes, k));
     uint32_t header = 0;
-    for (size_t bit = 0; bit < kUserHeaderBits; ++bit) header |= (user[bit] & 1U) << bit;
+    for (size_t bit = 0; bit < kUserHeaderBits; ++bit) header |= (bytes[bit] & 1U) << bit;
     int score = 0;
-    for (size_t k = 0; k < width_; ++k) score += user[first_factor_ + k] * item.factors[k];
+    for (size_t k = 0; k < width_; ++k) score += user[k] * item.factors[k];
     const float weight = (std::abs(rating.value) - plan_.parameters.value_offset) *
                          plan_.parameters.value_multiplier;
     const float residual =
         (rating.value < 0 ? 0.0F : 1.0F) -
         static_cast<float>(score) * (GetUserScale(header) * GetItemQuantum(item.state));
-    return {user + first_factor_, weight * residual * GetUserScale(header),
+    return {std::move(user), weight * residual * GetUserScale(header),
             weight * residual * residual, weight * weight * GetUserDiscount(header)};
   }
 
@@ -91,7 +98,7 @@ class ItemSolver {
     std::vector<int> sum(width_);
     for (const Term& term : terms) {
       const int coefficient = Saturate(term.step * (kCoefficientSum / magnitude));
-      for (size_t k = 0; k < width_; ++k) sum[k] += MultiplyFixed(term.user[k] * 256, coefficient);
+      for (size_t k = 0; k < width_; ++k) sum[k] += MultiplyFixed(term.user[k] * (65536 >> plan_.user_bits), coefficient);
     }
     return sum;
   }
@@ -128,7 +135,7 @@ class ItemSolver {
     int curvature = 0;
     for (size_t k = 0; k < width_; k += 2)
       curvature += (sum[k] * direction[k] + sum[k + 1] * direction[k + 1]) >> kCurvatureShift;
-    const float sum_unit = magnitude * kSumUnit;
+    const float sum_unit = magnitude * sum_unit_;
     const float direction_unit = sum_unit * item_class.inverse_penalty_scale;
     const float step_unit =
         direction_unit * SearchLine(error, static_cast<float>(curvature) * (1 << kCurvatureShift) *
@@ -171,7 +178,7 @@ class ItemSolver {
       const float magnitude = SumWindowLanes(magnitudes) + kMinDivisor;
       const std::vector<int> addend = SumWindow(window, magnitude);
       for (size_t k = 0; k < width_; ++k)
-        sum[k] = std::fma(magnitude * kSumUnit, static_cast<float>(addend[k]), sum[k]);
+        sum[k] = std::fma(magnitude * sum_unit_, static_cast<float>(addend[k]), sum[k]);
     }
     std::vector<float> factors(width_);
     for (size_t k = 0; k < width_; ++k) {
@@ -206,6 +213,7 @@ class ItemSolver {
   }
 
   const ItemPlan plan_;
+  const float sum_unit_ = static_cast<float>(1 << (plan_.user_bits - 1)) / kCoefficientSum;
   // The factors that the current item solves.
   size_t first_factor_ = 0;
   size_t width_ = 0;

@@ -270,10 +270,13 @@ class ItemEpochRoundingTest : public testing::Test {
     return rows.items;
   }
 
-  // Calls visit(item, k, factor, factor at full precision).
+  // Calls visit(item, k, factor, factor without rounding).
   void VisitFactors(const auto& visit) {
     const Buffer compact = SolveItems();
-    parameters_ = {.side = Side::kItems, .rank = kLayout.rank, .penalties = parameters_.penalties};
+    // The users keep their bits.
+    parameters_.max_spacing_factor = 0;
+    parameters_.tail_error_share = 0;
+    parameters_.slices_tail_items = false;
     const Buffer full = SolveItems();
     for (size_t item = 0; item < kItemCount; ++item) {
       const std::vector<float> expected = ReadRowFactors(kLayout, full, item);
@@ -356,12 +359,14 @@ TEST(ItemEpochTest, VisitMapsItemIndicesAndRefusesAShortColumn) {
 }
 
 TEST(ItemEpochTest, UsersSurviveTheirPlanes) {
-  for (const uint32_t rank : {3, 40, 128}) {
+  for (const uint32_t rank : {3, 40, 100, 128, 256}) {
     const RowLayout layout(rank);
+    const ItemPlan plan(rank == 128 ? CreateItemParameters(rank) : CreateCompactParameters(rank));
+    EXPECT_EQ(plan.user_bits, rank == 100 || rank == 256 ? 4 : 8);
     constexpr size_t kUserCount = kPlaneTileUsers + 3;
     const Buffer original = CreateRandomRows(layout, kUserCount, kSolverRangeSide);
     StripeRows planes{.users = Buffer::CopyFrom(original.AsText())};
-    SplitUserRows(ItemPlan(CreateItemParameters(rank)), CreateIdentityRotation(layout), planes);
+    SplitUserRows(plan, CreateIdentityRotation(layout), planes);
     StripeRows joined = planes;
     StripeRows zeros = planes;
     JoinUserRows(layout, joined);
@@ -372,7 +377,7 @@ TEST(ItemEpochTest, UsersSurviveTheirPlanes) {
                 ReadUserRow(layout, joined, user).AsText());
       const std::vector<float> expected = ReadRowFactors(layout, original, user);
       for (size_t k = 0; const float factor : ReadRowFactors(layout, joined.users, user)) {
-        ASSERT_NEAR(factor, k < rank ? expected[k] : 0, 1e-4);
+        ASSERT_NEAR(factor, k < rank ? expected[k] : 0, plan.user_bits == 8 ? 1e-4 : 16e-4);
         ++k;
       }
       ASSERT_EQ(ReadRowFactors(layout, zeros.users, user), std::vector<float>(layout.padded_rank));

@@ -58,7 +58,7 @@ void SolveSparseItem(const SolverParameters& solver, std::span<const BlockEntry>
   epoch.BeginStripe(identity, rows);
   Buffer planes = MapSparseRows(Side::kUsers, index, 0);
   std::copy_n(rows.users.data(), kLayout.rank,
-              planes.mutable_data() + GetHighBytesOffset(kLayout, index));
+              planes.mutable_data() + GetHighBytesOffset(kLayout, /*user_bits=*/8, index));
   std::byte* const item = shard.items.rows.mutable_data() + offset;
   std::copy_n(rows.items.data(), kLayout.row_bytes, item);
   std::string statistics;

@@ -21,7 +21,7 @@ namespace {
 
 // Sorts runs by size, so that the loops over their ratings are predictable, and short runs of one
 // size can share the lanes of a vector.
-template <uint32_t kPaddedRank>
+template <uint32_t kPaddedRank, uint32_t kUserBits>
 class ItemRunSolver {
  public:
   // Steps either the sliced items or the others.
@@ -97,7 +97,7 @@ class ItemRunSolver {
     float* const HWY_RESTRICT values = values_.data();
     for (size_t index = 0; index < count; ++index) {
       const auto words = std::bit_cast<uint64_t>(ratings[index]);  // GCC vectorizes no union.
-      users[index] = planes + GetHighBytesOffset(layout, words & BlockEntry::kJumpUser);
+      users[index] = planes + GetHighBytesOffset(layout, kUserBits, words & BlockEntry::kJumpUser);
       values[index] = std::bit_cast<float>(static_cast<uint32_t>(words >> 32));
     }
     std::fill_n(users + count, OrderedRatings::kLookahead, planes);
@@ -134,7 +134,7 @@ class ItemRunSolver {
     }
   }
 
-  ItemStepper<kPaddedRank> stepper_;
+  ItemStepper<kPaddedRank, kUserBits> stepper_;
   // The indices of the runs, by size. The padding spreads the buckets over the sets of the cache.
   uint16_t buckets_[kLongBucket + 1][kMaxRunCount + 32];
   std::array<size_t, kLongBucket + 1> bucket_sizes_;
@@ -145,13 +145,22 @@ class ItemRunSolver {
   std::vector<float> values_;
 };
 
+template <uint32_t kPaddedRank, uint32_t kUserBits>
+ItemRunSolver<kPaddedRank, kUserBits>& GetThreadSolver() {
+  thread_local const auto solver = std::make_unique<ItemRunSolver<kPaddedRank, kUserBits>>();
+  return *solver;
+}
+
 int64_t SolveItemRunsOnTarget(const ItemPlan& plan, const BlockRuns& block,
                               std::span<const BlockRuns::Run> runs, const std::byte* user_planes,
                               std::byte* item_rows) {
   const auto solve_runs = [&](bool is_sliced, uint32_t factor_count) HWY_ATTR {
     return VisitPaddedRank(factor_count, [&]<uint32_t kPaddedRank>() HWY_ATTR {
-      thread_local const auto solver = std::make_unique<ItemRunSolver<kPaddedRank>>();
-      return solver->SolveRuns(plan, is_sliced, block, runs, user_planes, item_rows);
+      const auto solve = [&](auto& solver) HWY_ATTR {
+        return solver.SolveRuns(plan, is_sliced, block, runs, user_planes, item_rows);
+      };
+      return plan.user_bits == 4 ? solve(GetThreadSolver<kPaddedRank, 4>())
+                                 : solve(GetThreadSolver<kPaddedRank, 8>());
     });
   };
   const int64_t error = solve_runs(/*is_sliced=*/false, plan.layout.rank);

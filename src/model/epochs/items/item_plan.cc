@@ -4,6 +4,8 @@
 #include <numbers>
 #include <utility>
 
+#include "model/epochs/items/user_planes.h"
+
 namespace dsgd {
 namespace {
 
@@ -25,6 +27,12 @@ uint32_t GetMaxStepRatings(const RowState& item) {
   constexpr float kMinStepCount = 32;
   const float sqrt_count = 1 / item.GetInverseSqrtCount();
   return static_cast<uint32_t>(std::clamp(sqrt_count * sqrt_count / kMinStepCount, 32.F, 32768.F));
+}
+
+// The error of 4 bits is far below that of a compact item's step.
+uint32_t GetUserBits(const SolverParameters& parameters) {
+  const bool has_whole_lines = PadToGroups(parameters.rank) % kNibblesPerLine == 0;
+  return parameters.squared_step_spacing_scale > 0 && has_whole_lines ? 4 : 8;
 }
 
 // A slice consists of whole groups.
@@ -52,6 +60,7 @@ ItemPlan::ItemPlan(SolverParameters solver)
       layout(parameters.rank),
       whitening(ComputeItemEpochWhitening(parameters)),
       slice_count(CountItemSlices(parameters)),
+      user_bits(GetUserBits(parameters)),
       inverse_penalties_(Buffer::Allocate(sizeof(int16_t) * kClassCount * layout.padded_rank)) {
   const std::vector<float>& penalties = parameters.penalties;
   const float single_regularization = GetSingleRatingRegularization(parameters);

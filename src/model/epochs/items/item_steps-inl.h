@@ -24,7 +24,7 @@ struct OrderedRatings {
   static constexpr size_t kBurstSize = 128;
   static constexpr size_t kLookahead = kPrefetchDistance + kBurstSize;
 
-  const int8_t* const* users;  // Their high bytes.
+  const int8_t* const* users;  // Their high parts.
   const float* values;
 };
 
@@ -33,7 +33,7 @@ struct OrderedRatings {
 
 // It steps kPaddedRank factors of each item, or a number that is known only at run time if that is
 // 0.
-template <uint32_t kPaddedRank>
+template <uint32_t kPaddedRank, uint32_t kUserBits>
 class ItemStepper {
  public:
   // Call it first. It resets the error. `factor_count` is the size of a slice, or the padded rank.
@@ -86,7 +86,7 @@ class ItemStepper {
       ClearGroups(sum);
       for (size_t offset = 0; offset < size; ++offset)
         AddUser(windows_[offset].coefficients[lane],
-                ratings.users[lane * size + offset] + items_.first_factors[lane], sum);
+                ratings.users[lane * size + offset], items_.first_factors[lane], sum);
       SetDirection(sum, lane);
     }
     ComputeShortSteps();
@@ -148,7 +148,7 @@ class ItemStepper {
 
   static constexpr size_t kLongBatchSize = 4 * kStepWindowSize;
   // The value of a unit of a window's sum, over the sum of the magnitudes of its coefficients.
-  static constexpr float kSumUnit = 128 / kCoefficientSum;
+  static constexpr float kSumUnit = (1 << (kUserBits - 1)) / kCoefficientSum;
 
   // One rating per lane. Unused lanes have earlier content.
   struct Window {
@@ -194,11 +194,17 @@ class ItemStepper {
     float squared_weights[kLaneCount]{};
   };
 
+  // A slice may be in any line.
   HWY_INLINE void PrefetchUser(const int8_t* user) const {
-    DSGD_UNROLL for (size_t offset = 0; offset < shape_.GetLayout().padded_rank;
-                     offset += kCacheLineBytes)
-        __builtin_prefetch(user + offset, /*rw=*/0, /*locality=*/2);
-    if (kPaddedRank < 128) __builtin_prefetch(user + padded_rank_ - 1, /*rw=*/0, /*locality=*/2);
+    __builtin_prefetch(user, /*rw=*/0, /*locality=*/2);
+    for (size_t offset = kCacheLineBytes; offset < padded_rank_ * kUserBits / 8; offset += kCacheLineBytes)
+      __builtin_prefetch(user + offset, /*rw=*/0, /*locality=*/2);
+  }
+
+  // The compiler thus knows which nibbles a whole line has.
+  HWY_INLINE static size_t GetUserGroup(size_t first_factor, size_t index) {
+    constexpr size_t kAlignment = std::max<size_t>(kPaddedRank, kGroupSize);
+    return first_factor / kAlignment * (kAlignment / kGroupSize) + index;
   }
 
   HWY_INLINE void PrefetchItem(std::byte* row) const {
@@ -265,16 +271,15 @@ class ItemStepper {
         [[unlikely]]
       PrefetchTranslations(user + OrderedRatings::kPrefetchDistance, OrderedRatings::kBurstSize);
     ProductAccumulator products;
-    DSGD_FOR_EACH_GROUP products.Add(factors[index], LoadPlaneGroup(bytes + first_factor, index));
+    DSGD_FOR_EACH_GROUP products.Add(factors[index], LoadPlaneGroup<kUserBits>(bytes, GetUserGroup(first_factor, index)));
     window.products[lane] = products.Finish();
     window.headers[lane] = LoadUserHeader(bytes);
   }
 
-  HWY_INLINE void AddUser(Coefficient coefficient, const int8_t* bytes, Groups& sum) const {
+  HWY_INLINE void AddUser(Coefficient coefficient, const int8_t* bytes, size_t first_factor, Groups& sum) const {
     const Group multiplier = BroadcastCoefficient(coefficient);
     DSGD_FOR_EACH_GROUP {
-      Group factors = LoadPlaneGroup(bytes, index);
-      DSGD_UNROLL for (auto& part : factors.parts) part = hn::ShiftLeft<8>(part);
+      const Group factors = LoadPlaneGroup<kUserBits, /*kIsScaled=*/true>(bytes, GetUserGroup(first_factor, index));
       sum[index] = AddGroups(sum[index], MultiplyGroups(factors, multiplier));
     }
   }
@@ -463,7 +468,7 @@ class ItemStepper {
       Groups sum;
       ClearGroups(sum);
       for (size_t lane = 0; lane < std::min<size_t>(kLaneCount, size - first); ++lane)
-        AddUser(window.coefficients[lane], ratings.users[first + lane] + first_factor, sum);
+        AddUser(window.coefficients[lane], ratings.users[first + lane], first_factor, sum);
       const Lanes unit = BroadcastLanes(units[first / kLaneCount]);
       DSGD_FOR_EACH_GROUP {
         const FloatGroup addend = WidenGroup(sum[index]);

@@ -1,4 +1,4 @@
-// Reads the high bytes of model/epochs/items/user_planes.h. Highway includes this file once per
+// Reads the high parts of model/epochs/items/user_planes.h. Highway includes this file once per
 // target.
 #if defined(DSGD_MODEL_USER_PLANES_INL_H_) == defined(HWY_TARGET_TOGGLE)
 #ifdef DSGD_MODEL_USER_PLANES_INL_H_
@@ -23,10 +23,24 @@ HWY_INLINE uint32_t LoadUserHeader(const int8_t* high_bytes) {
       hn::BitsFromMask(tag, hn::IsNegative(hn::BitCast(tag, hn::ShiftLeft<7>(words)))));
 }
 
+// Returns the high parts of group `index`. With kIsScaled, they are in the highest bits of the lanes.
+template <uint32_t kUserBits, bool kIsScaled = false>
 HWY_INLINE Group LoadPlaneGroup(const int8_t* bytes, size_t index) {
-  const hn::Rebind<int8_t, FactorTag> tag;
-  DSGD_RETURN_GROUP(hn::PromoteTo(
-      FactorTag(), hn::LoadU(tag, bytes + index * kGroupSize + part * 2 * kPartLanes)));
+  Group group;
+  DSGD_UNROLL for (size_t part = 0; part < kPartCount; ++part) {
+    const size_t first = part * 2 * kPartLanes;
+    auto& values = group.parts[part];
+    if constexpr (kUserBits == 8) {
+      const hn::Rebind<int8_t, FactorTag> tag;
+      values = hn::PromoteTo(FactorTag(), hn::LoadU(tag, bytes + index * kGroupSize + first));
+      if constexpr (kIsScaled) values = hn::ShiftLeft<8>(values);
+    } else {
+      const auto* const words = reinterpret_cast<const int16_t*>(bytes) + index / 4 * kGroupSize;
+      values = hn::ShiftLeftSame(hn::LoadU(FactorTag(), words + first), static_cast<int>(index % 4 * 4));
+      values = kIsScaled ? hn::And(values, hn::Set(FactorTag(), -4096)) : hn::ShiftRight<12>(values);
+    }
+  }
+  return group;
 }
 
 }  // namespace dsgd::HWY_NAMESPACE

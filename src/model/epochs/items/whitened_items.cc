@@ -19,13 +19,42 @@ HWY_BEFORE_NAMESPACE();
 namespace dsgd::HWY_NAMESPACE {
 namespace {
 
-void PackWhitenedItemOnTarget(uint32_t rank, const float* factors, float spacing, uint32_t seed,
-                              std::byte* row) {
-  const RowShape<0> shape_{rank};
+// Multiplies the factors by 1 - learning_rate, subtracts the terms of `self_weights`, and whitens.
+HWY_INLINE void ScaleItemStart(const ItemPlan& plan, const float* self_weights, const RowState& state, float* factors) {
+  // Very unequal weights overstate the term, which then amplifies the row in every epoch.
+  constexpr float kMaxSelfShare = 2;
+  const SolverParameters& parameters = plan.parameters;
+  const auto broadcast = [](float value) HWY_ATTR { return hn::Set(FloatTag(), value); };
+  const float sqrt_count = 1 / state.GetInverseSqrtCount();
+  const auto regularization = broadcast(parameters.GetItemRegularization(state));
+  const uint32_t slice_count = plan.GetClass(state).is_sliced ? plan.slice_count : 1;
+  const size_t size = plan.layout.padded_rank / slice_count;
+  const size_t first = GetItemSlice(state) * size;
+  for (size_t k = first; k < first + size; k += kPartLanes) {
+    const auto load = [k](const float* values) HWY_ATTR { return hn::LoadU(FloatTag(), values + k); };
+    const auto self_shares = broadcast(sqrt_count * sqrt_count) * load(self_weights) / (load(parameters.penalties.data()) + regularization);
+    const auto shares = broadcast(1 - parameters.learning_rate) - hn::Min(self_shares, broadcast(kMaxSelfShare * parameters.fixed_scale));
+    hn::StoreU(load(factors) * (shares / load(plan.whitening.data())) * broadcast(static_cast<float>(slice_count)), FloatTag(), factors + k);
+  }
+  std::fill(factors, factors + first, 0);
+  std::fill(factors + first + size, factors + plan.layout.padded_rank, 0);
+}
+
+void StartItemOnTarget(const ItemPlan& plan, const float* self_weights, float* factors, uint32_t seed, std::byte* row) {
+  RowState& state = plan.layout.GetState(row);
+  ScaleItemStart(plan, self_weights, state, factors);
+  const RowShape<0> shape_{plan.layout.rank};
   RowShape<0>::FloatGroups groups;
   DSGD_FOR_EACH_GROUP groups[index] = LoadFloatGroup(factors, index);
-  SetItemQuantum(StoreWhitenedFactors(shape_, groups, spacing, seed, row),
-                 shape_.GetLayout().GetState(row));
+  SetItemQuantum(StoreWhitenedFactors(shape_, groups, plan.GetClass(state).spacing, seed, row), state);
+}
+
+void UnwhitenItemOnTarget(const ItemPlan& plan, const std::byte* row, float* factors) {
+  const auto quantum = hn::Set(FloatTag(), GetItemQuantum(plan.layout.GetState(row)));
+  for (size_t k = 0; k < plan.layout.padded_rank; k += kPartLanes) {
+    const auto integers = hn::LoadU(hn::Rebind<int16_t, FloatTag>(), reinterpret_cast<const int16_t*>(row) + k);
+    hn::StoreU(hn::ConvertTo(FloatTag(), hn::PromoteTo(PairTag(), integers)) * quantum * hn::LoadU(FloatTag(), &plan.whitening[k]), FloatTag(), factors + k);
+  }
 }
 
 }  // namespace
@@ -35,7 +64,8 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace dsgd {
 
-HWY_EXPORT(PackWhitenedItemOnTarget);
+HWY_EXPORT(StartItemOnTarget);
+HWY_EXPORT(UnwhitenItemOnTarget);
 
 namespace {
 
@@ -45,31 +75,6 @@ void UpdateItemCount(const SolverParameters& parameters, RowState& state) {
     state.SetInverseSqrtCount(1 / std::sqrt(std::max(count, 1.0F)));
   }
   state = {.packed_scalars = state.packed_scalars};
-}
-
-// Multiplies the factors by 1 - learning_rate, subtracts the terms of self_weights, and whitens.
-void ScaleItemStart(const ItemPlan& plan, const RowState& state, float* factors) {
-  // Very unequal weights overstate the term, which then amplifies the row in every epoch.
-  constexpr float kMaxSelfShare = 2;
-  const SolverParameters& parameters = plan.parameters;
-  const float max_self_share = kMaxSelfShare * parameters.fixed_scale;
-  const float sqrt_count = 1 / state.GetInverseSqrtCount();
-  const float regularization = parameters.GetItemRegularization(state);
-  const float retained_share = 1 - parameters.learning_rate;
-  for (size_t k = 0; k < plan.layout.rank; ++k) {
-    const float self_weight = parameters.self_weights.empty() ? 0 : parameters.self_weights[k];
-    const float self_share =
-        sqrt_count * sqrt_count * self_weight / (parameters.penalties[k] + regularization);
-    factors[k] *= (retained_share - std::min(self_share, max_self_share)) / plan.whitening[k];
-  }
-}
-
-void KeepSlice(const ItemPlan& plan, uint32_t slice, float* factors) {
-  const size_t size = plan.GetSliceSize();
-  for (uint32_t index = 0; index < plan.slice_count; ++index) {
-    const auto gain = static_cast<float>(index == slice ? plan.slice_count : 0);
-    for (float& factor : std::span(factors + index * size, size)) factor *= gain;
-  }
 }
 
 }  // namespace
@@ -85,18 +90,15 @@ void StartItemRows(const ItemPlan& plan, std::span<const float> rotation, Buffer
     }
     return;
   }
+  std::vector<float> self_weights = plan.parameters.self_weights;
+  self_weights.resize(layout.padded_rank);
   VisitTransformedRows(layout, rotation, items, [&](size_t item, float* factors) {
     std::byte* const row = items.mutable_data() + item * layout.row_bytes;
     RowState& state = layout.GetState(row);
     const uint32_t seed = GetDitherSeed(state.factor_accumulator + factors[0]);
     UpdateItemCount(plan.parameters, state);
-    ScaleItemStart(plan, state, factors);
-    if (plan.GetClass(state).is_sliced) {
-      SetItemSlice(HashCounter(seed, item) % plan.slice_count, state);
-      KeepSlice(plan, GetItemSlice(state), factors);
-    }
-    HWY_DYNAMIC_DISPATCH(PackWhitenedItemOnTarget)
-    (layout.rank, factors, plan.GetClass(state).spacing, seed, row);
+    if (plan.GetClass(state).is_sliced) SetItemSlice(HashCounter(seed, item) % plan.slice_count, state);
+    HWY_DYNAMIC_DISPATCH(StartItemOnTarget)(plan, self_weights.data(), factors, seed, row);
   });
 }
 
@@ -106,10 +108,7 @@ void FinishItemRows(const ItemPlan& plan, Buffer& items) {
   std::vector<float> factors(layout.padded_rank);
   for (size_t offset = 0; offset < items.size(); offset += layout.row_bytes) {
     std::byte* const row = items.mutable_data() + offset;
-    const float quantum = GetItemQuantum(layout.GetState(row));
-    const auto* const integers = reinterpret_cast<const int16_t*>(row);
-    for (size_t k = 0; k < factors.size(); ++k)
-      factors[k] = static_cast<float>(integers[k]) * quantum * plan.whitening[k];
+    HWY_DYNAMIC_DISPATCH(UnwhitenItemOnTarget)(plan, row, factors.data());
     SetItemSlice(0, layout.GetState(row));
     PackFactors(layout, kSolverRangeSide, factors.data(), 1, row);
   }
