@@ -26,7 +26,7 @@ constexpr float kGridSize = 2048;
 constexpr uint32_t kPartCount = 5;
 
 // The values of a job of that size whose users are those of CreateRandomRows.
-SolverParameters CreateParameters() {
+SolverParameters CreateParameters(bool slices_tail_items = false) {
   constexpr float kTypicalItemCount = 2.5e6F;
   constexpr float kPenaltyScale = 11 * kTypicalItemCount;
   constexpr float kMeanSquaredFactor = 0.0013F;
@@ -38,7 +38,10 @@ SolverParameters CreateParameters() {
           .regularization = 0.7F,
           .item_count_weight = 0.06F,
           .squared_step_spacing_scale = 0.42F * sqrt_count / kLayout.rank / kPenaltyScale,
-          .max_spacing_factor = 16 / sqrt_count};
+          .max_spacing_factor = 16 / sqrt_count,
+          .tail_rating_count = 840,
+          .tail_error_share = 0.05F,
+          .slices_tail_items = slices_tail_items};
 }
 
 std::vector<float> CreateIdentity() {
@@ -50,7 +53,10 @@ std::vector<float> CreateIdentity() {
 // A worker's stripes, and the parts of columns that have had several visits.
 class LargeVisits {
  public:
-  explicit LargeVisits(size_t stripe_count) : source_(kLayout, stripe_count), data_(stripe_count) {
+  LargeVisits(size_t stripe_count, bool slices_tail_items)
+      : epoch_(CreateParameters(slices_tail_items), /*is_refit=*/false),
+        source_(kLayout, stripe_count),
+        data_(stripe_count) {
     const auto& blocks = source_.GetBlocks();
     ThreadPool pool(GetAvailableCpuCount());
     RunParallelFor(pool, stripe_count, [&](size_t stripe) {
@@ -107,7 +113,7 @@ class LargeVisits {
     return items;
   }
 
-  const ItemEpoch epoch_{CreateParameters(), /*is_refit=*/false};
+  const ItemEpoch epoch_;
   const LargeStripes source_;
   std::vector<StripeData> data_;
   std::vector<VisitedStripe> stripes_;
@@ -121,9 +127,10 @@ void SelectTargets(bool has_avx512) {
 
 // A visit has 48 stripes on 128 workers, and 96 (5 GB) on 64.
 void MeasureVisits(benchmark::State& state) {
-  static std::map<int64_t, LargeVisits> cache;
-  if (!cache.contains(state.range(0))) cache.clear();
-  const LargeVisits& visits = cache.try_emplace(state.range(0), state.range(0)).first->second;
+  static std::map<std::pair<size_t, bool>, LargeVisits> cache;
+  const std::pair<size_t, bool> key(state.range(0), state.range(3) != 0);
+  if (!cache.contains(key)) cache.clear();
+  const LargeVisits& visits = cache.try_emplace(key, key.first, key.second).first->second;
   ThreadPool pool(state.range(1));
   SelectTargets(state.range(2) != 0);
   double pair_count = 0;
@@ -136,11 +143,10 @@ void MeasureVisits(benchmark::State& state) {
   state.counters["pair"] = {pair_count, benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
 }
 BENCHMARK(MeasureVisits)
-    ->ArgNames({"stripes", "threads", "avx512"})
-    ->Args({48, 1, 1})
-    ->Args({96, 1, 1})
-    ->Args({96, 1, 0})
-    ->Args({96, 4, 1})
+    ->ArgNames({"stripes", "threads", "avx512", "slices"})
+    ->ArgsProduct({{48, 96}, {1}, {0, 1}, {0}})
+    ->ArgsProduct({{48, 96}, {1}, {0, 1}, {1}})
+    ->Args({96, 4, 1, 1})
     ->MeasureProcessCPUTime()
     ->Iterations(500)
     ->Unit(benchmark::kMillisecond);

@@ -42,7 +42,7 @@ def test_markets_beside_200_million_plays_get_their_own_tracks(tmp_path):
 
 
 def test_rounded_random_items_give_a_cluster_the_same_model(shared_cluster, tmp_path):
-    job = ["synthetic:ratings=500000", "--objective=plays", "--rank=40", "--epochs=5"]
+    job = ["synthetic:ratings=1000000", "--objective=plays", "--rank=100", "--epochs=5"]
     job.append("--item-precision=compact")
     status = shared_cluster.run_json("submit", *job, "--model=rounded-items", "--wait")
     assert status["digest"] == run_dsgd_json("train", *job, "--output", tmp_path)["digest"]

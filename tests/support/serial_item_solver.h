@@ -80,7 +80,8 @@ class ItemSolver {
     const int8_t* const bytes =
         &users.AsSpan<int8_t>()[GetHighBytesOffset(plan_.layout, plan_.user_bits, rating.user)];
     std::vector<int> user;
-    for (size_t k = first_factor_; k < first_factor_ + width_; ++k) user.push_back(ReadHighPart(bytes, k));
+    for (size_t k = first_factor_; k < first_factor_ + width_; ++k)
+      user.push_back(ReadHighPart(bytes, k));
     uint32_t header = 0;
     for (size_t bit = 0; bit < kUserHeaderBits; ++bit) header |= (bytes[bit] & 1U) << bit;
     int score = 0;
@@ -90,15 +91,16 @@ class ItemSolver {
     const float residual =
         (rating.value < 0 ? 0.0F : 1.0F) -
         static_cast<float>(score) * (GetUserScale(header) * GetItemQuantum(item.state));
-    return {std::move(user), weight * residual * GetUserScale(header),
-            weight * residual * residual, weight * weight * GetUserDiscount(header)};
+    return {std::move(user), weight * residual * GetUserScale(header), weight * residual * residual,
+            weight * weight * GetUserDiscount(header)};
   }
 
   std::vector<int> SumWindow(std::span<const Term> terms, float magnitude) const {
     std::vector<int> sum(width_);
     for (const Term& term : terms) {
       const int coefficient = Saturate(term.step * (kCoefficientSum / magnitude));
-      for (size_t k = 0; k < width_; ++k) sum[k] += MultiplyFixed(term.user[k] * (65536 >> plan_.user_bits), coefficient);
+      for (size_t k = 0; k < width_; ++k)
+        sum[k] += MultiplyFixed(term.user[k] * (65536 >> plan_.user_bits), coefficient);
     }
     return sum;
   }

@@ -50,6 +50,8 @@ constexpr hn::RebindToFloat<FieldTag> kFloats;
 constexpr uint32_t kWordLaneCount = hn::MaxLanes(kWords);
 // Ratings are decoded in chunks whose intermediate arrays stay in the L1 cache.
 constexpr uint32_t kEntryChunkSize = 256;
+// The hardware prefetches too late for a block of a few pages.
+constexpr size_t kPrefetchBytes = 1024;
 // A part of a block starts and ends at a multiple of it. The sum of that many users fits 32 bits.
 constexpr uint32_t kSkippedChunkSize = 128;
 
@@ -117,6 +119,7 @@ class BlockDecoder {
     for (uint32_t first = 0; first < count; first += kRatingsPerGroup) {
       const uint32_t size = std::min(kRatingsPerGroup, count - first);
       const PackedGroupHeader header = *next_header++;
+      __builtin_prefetch(groups.data() + std::min(kPrefetchBytes, groups.size()));
       const uint32_t low_bits = std::min<uint32_t>(header.gap_bits, 32);
       const uint32_t high_bits = header.gap_bits - low_bits;
       const size_t high_offset = CountFieldBytes(size, low_bits);

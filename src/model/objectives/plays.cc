@@ -188,7 +188,7 @@ void PlanRounding(const DatasetSummary& summary, double penalty_scale, SolverPar
       static_cast<float>(std::sqrt(sqrt_count * std::sqrt(mean_count)) / kReferenceLevelCount);
   // The tail has most of the items, but rows that are far shorter than that of a typical play.
   constexpr double kTailMeanRatio = 2;
-  constexpr double kTailTypicalRatio = 0.03;
+  constexpr double kTailTypicalRatio = 0.01;
   solver.tail_rating_count = static_cast<float>(
       std::min(kTailMeanRatio * mean_count, kTailTypicalRatio * summary.weighted_item_ratings));
   solver.tail_error_share = 0.05F;

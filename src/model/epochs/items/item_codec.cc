@@ -40,7 +40,9 @@ struct ItemRowHeader {
   uint64_t slice : 2;
   uint64_t quantum_exponent : 8;
   uint64_t squared_weights : 31 - kDroppedWeightBits;
+  uint64_t unused : 16 = 0;
 };
+static_assert(kMaxRank / kGroupSize <= 32);
 static_assert(ItemPlan::kClassCount == 1 << 9 && ItemPlan::kMaxSliceCount == 1 << 2 &&
               23 + 31 - kDroppedWeightBits == 48);
 
@@ -51,21 +53,30 @@ HWY_INLINE Group LoadLimitedGroup(const std::byte* row, size_t index) {
   return factors;
 }
 
+using PartSizes = std::array<uint32_t, 2>;
+
+// The loops over rows, planes and quotients are separate, so that no branch depends on a width.
 template <uint32_t kPaddedRank>
 class ItemChunkEncoder {
  public:
   ItemChunkEncoder(uint32_t rank, size_t row_count, std::byte* output)
       : shape_{rank},
         start_(output),
-        output_(output + sizeof(uint32_t)),
-        storage_(Buffer::Allocate(row_count * CountGroups() * kMaxUnaryBits + kCacheLineBytes)),
-        unary_(storage_.AsMutableSpan<int8_t>().data()) {}
+        output_(output + sizeof(PartSizes)),
+        widths_(Buffer::Allocate(2 * row_count * CountGroups())),
+        low_bits_(Buffer::Allocate(widths_.size() * kGroupSize)),
+        quotients_(Buffer::Allocate(row_count * CountGroups() * kGroupSize)) {}
 
   HWY_INLINE void AppendRow(const std::byte* row) {
     auto bits = hn::Zero(FactorTag());
+    uint32_t group_mask = 0;  // Of those that are not zero.
     DSGD_FOR_EACH_GROUP {
+      auto group_bits = hn::Zero(FactorTag());
       const Group factors = LoadLimitedGroup(row, index);
-      DSGD_UNROLL for (const auto& part : factors.parts) bits = hn::Or(bits, part);
+      DSGD_UNROLL for (const auto& part : factors.parts) group_bits = hn::Or(group_bits, part);
+      group_mask |= uint32_t{!hn::AllTrue(FactorTag(), hn::Eq(group_bits, hn::Zero(FactorTag())))}
+                    << index;
+      bits = hn::Or(bits, group_bits);
     }
     // Each lane has the bits below its lowest one, so their minimum has the common zeros.
     const hn::RebindToUnsigned<FactorTag> tag;
@@ -80,92 +91,128 @@ class ItemChunkEncoder {
         .slice = GetItemSlice(state),
         .quantum_exponent = is_empty ? 0 : std::bit_cast<uint32_t>(GetItemQuantum(state)) >> 23,
         .squared_weights = std::bit_cast<uint32_t>(state.factor_accumulator) >> kDroppedWeightBits};
-    std::memcpy(output_, &header, ItemRowHeader::kBytes);
+    const auto word = std::bit_cast<uint64_t>(header);
+    std::memcpy(output_, &word, sizeof(word));
     output_ += is_empty ? ItemRowHeader::kEmptyBytes : ItemRowHeader::kBytes;
-    if (!is_empty) AppendFactors(row, shift % 16);
+    if (!is_empty) AppendFactors(row, group_mask, shift % 16);
   }
 
   // Returns the size of the chunk.
   size_t Finish() {
-    const auto first_part_bytes = static_cast<uint32_t>(output_ - start_ - sizeof(uint32_t));
-    std::memcpy(start_, &first_part_bytes, sizeof(uint32_t));
-    const hn::Repartition<int8_t, FactorTag> tag;
-    const int8_t* const flags = storage_.AsSpan<int8_t>().data();
-    const auto bit_count = static_cast<size_t>(unary_ - flags);
-    std::memset(unary_, 0, kCacheLineBytes);
-    for (size_t bit = 0; bit < bit_count; bit += hn::MaxLanes(tag)) {
-      hn::StoreMaskBits(tag, hn::IsNegative(hn::Load(tag, flags + bit)),
-                        reinterpret_cast<uint8_t*>(output_) + bit / 8);
-    }
-    return output_ - start_ + (bit_count + 7) / 8;
+    std::byte* const unary = WritePlanes(output_);
+    const PartSizes sizes = {static_cast<uint32_t>(output_ - start_ - sizeof(sizes)),
+                             static_cast<uint32_t>(unary - output_)};
+    std::memcpy(start_, &sizes, sizeof(sizes));
+    return WriteQuotients(unary) - start_;
   }
 
  private:
+  using ByteTag = hn::Rebind<uint8_t, FactorTag>;
+
   HWY_INLINE size_t CountGroups() const { return shape_.GetLayout().padded_rank / kGroupSize; }
 
-  HWY_INLINE void AppendFactors(const std::byte* row, int shift) {
-    typename RowShape<kPaddedRank>::Groups numbers;
+  HWY_INLINE void AppendFactors(const std::byte* row, uint32_t group_mask, int shift) {
     uint32_t widths[RowShape<kPaddedRank>::kMaxGroupCount + 1];
+    DSGD_FOR_EACH_GROUP widths[index] = kZeroGroupWidth;
     widths[CountGroups()] = 0;
-    DSGD_FOR_EACH_GROUP {
-      numbers[index] = LoadLimitedGroup(row, index);
+    // Local copies, since a store of bytes may alias any member.
+    uint8_t* const byte_widths = widths_.AsMutableSpan<uint8_t>().data();
+    uint8_t* const low_bits = low_bits_.AsMutableSpan<uint8_t>().data();
+    uint8_t* const quotients = quotients_.AsMutableSpan<uint8_t>().data();
+    size_t width_count = width_count_;
+    size_t group_count = group_count_;
+    for (; group_mask != 0; group_mask &= group_mask - 1) {
+      const size_t index = std::countr_zero(group_mask);
+      Group numbers = LoadLimitedGroup(row, index);
       ProductAccumulator sums;
-      DSGD_UNROLL for (auto& part : numbers[index].parts) {
+      DSGD_UNROLL for (auto& part : numbers.parts) {
         part = hn::ShiftRightSame(part, shift);
         part = hn::Xor(hn::Add(part, part), hn::BroadcastSignBit(part));
         sums.Add(part, hn::Set(FactorTag(), 1));
       }
       const auto sum = static_cast<uint32_t>(hn::ReduceSum(PairTag(), sums.Finish()));
-      widths[index] = sum == 0 ? kZeroGroupWidth : std::bit_width((sum - 1) / kMaxQuotientSum);
+      int width = std::bit_width((sum - 1) / kMaxQuotientSum);
+      widths[index] = width;
+      StoreBytes(numbers, width + 8, quotients + group_count++ * kGroupSize);
+      if (width > 8) {
+        StoreBytes(numbers, width, low_bits + width_count * kGroupSize);
+        byte_widths[width_count++] = 8;
+        width -= 8;
+      }
+      StoreBytes(numbers, width, low_bits + width_count * kGroupSize);
+      byte_widths[width_count] = static_cast<uint8_t>(width);
+      width_count += size_t{width != 0};
     }
+    width_count_ = width_count;
+    group_count_ = group_count;
     std::byte* output = output_;
     for (size_t index = 0; index < CountGroups(); index += 2)
       *output++ = static_cast<std::byte>(widths[index] | widths[index + 1] << 4);
-    HWY_ALIGN int16_t quotients[RowShape<kPaddedRank>::kMaxGroupCount * kGroupSize];
-    size_t group_count = 0;
-    DSGD_FOR_EACH_GROUP {
-      if (widths[index] == kZeroGroupWidth) continue;
-      output = AppendGroup(numbers[index], static_cast<int>(widths[index]), output,
-                           quotients + kGroupSize * group_count++);
-    }
     output_ = output;
-    int8_t* unary = unary_;
-    std::memset(unary, 0, CountGroups() * kMaxUnaryBits);
-    for (size_t index = 0; index < group_count; ++index) {
-      DSGD_UNROLL for (size_t k = 0; k < kGroupSize; ++k) {
-        unary += quotients[index * kGroupSize + k];
-        unary[k] = -1;
-      }
-      unary += kGroupSize;
-    }
-    unary_ = unary;
   }
 
-  // Returns the end of the planes.
-  HWY_INLINE static std::byte* AppendGroup(Group numbers, int width, std::byte* output,
-                                           int16_t* quotients) {
+  // Stores the 8 bits of each number that are below `end_bit`.
+  HWY_INLINE static void StoreBytes(const Group& numbers, int end_bit, uint8_t* bytes) {
+    const hn::RebindToUnsigned<FactorTag> tag;
     DSGD_UNROLL for (size_t part = 0; part < kPartCount; ++part) {
-      auto& values = numbers.parts[part];
-      hn::Store(hn::ShiftRightSame(values, width), FactorTag(), quotients + part * kFactorsPerPart);
-      values = hn::ShiftLeftSame(values, 15 - width);
+      const auto values =
+          hn::ShiftLeftSame(hn::BitCast(tag, numbers.parts[part]), std::max(8 - end_bit, 0));
+      hn::Store(hn::TruncateTo(ByteTag(), hn::ShiftRightSame(values, std::max(end_bit - 8, 0))),
+                ByteTag(), bytes + part * kFactorsPerPart);
     }
-    for (int plane = 0; plane < width; ++plane, output += sizeof(BitPlane)) {
-      BitPlane bits = 0;
-      DSGD_UNROLL for (size_t part = 0; part < kPartCount; ++part) {
-        auto& values = numbers.parts[part];
-        values = hn::Add(values, values);
-        bits |= hn::BitsFromMask(FactorTag(), hn::IsNegative(values)) << part * kFactorsPerPart;
+  }
+
+  // The next group overwrites the planes beyond a width. Returns the end.
+  HWY_INLINE std::byte* WritePlanes(std::byte* output) const {
+    const hn::CappedTag<int8_t, kGroupSize> tag;
+    const int8_t* bytes = low_bits_.AsSpan<int8_t>().data();
+    for (const uint8_t width : widths_.AsSpan<uint8_t>().first(width_count_)) {
+      DSGD_UNROLL for (size_t first = 0; first < kGroupSize; first += hn::MaxLanes(tag)) {
+        auto values = hn::Load(tag, bytes + first);
+        DSGD_UNROLL for (size_t plane = 0; plane < 8; ++plane, values = hn::Add(values, values)) {
+          const uint64_t bits = hn::BitsFromMask(tag, hn::IsNegative(values));
+          std::memcpy(output + plane * sizeof(BitPlane) + first / 8, &bits, hn::MaxLanes(tag) / 8);
+        }
       }
-      std::memcpy(output, &bits, sizeof(bits));
+      bytes += kGroupSize;
+      output += width * sizeof(BitPlane);
     }
     return output;
+  }
+
+  // Returns the end.
+  HWY_INLINE std::byte* WriteQuotients(std::byte* output) const {
+    Buffer storage = Buffer::Allocate(group_count_ * kMaxUnaryBits + kCacheLineBytes);
+    int8_t* const flags = storage.AsMutableSpan<int8_t>().data();  // One for each bit.
+    std::memset(flags, 0, storage.size());
+    int8_t* next_flag = flags;
+    const uint8_t* quotients = quotients_.AsSpan<uint8_t>().data();
+    for (size_t rest = group_count_; rest > 0; --rest, quotients += kGroupSize) {
+#pragma GCC unroll 32
+      for (size_t k = 0; k < kGroupSize; ++k) {
+        next_flag += quotients[k];
+        next_flag[k] = -1;
+      }
+      next_flag += kGroupSize;
+    }
+    const hn::Repartition<int8_t, FactorTag> tag;
+    const auto bit_count = static_cast<size_t>(next_flag - flags);
+    for (size_t bit = 0; bit < bit_count; bit += hn::MaxLanes(tag)) {
+      hn::StoreMaskBits(tag, hn::IsNegative(hn::Load(tag, flags + bit)),
+                        reinterpret_cast<uint8_t*>(output) + bit / 8);
+    }
+    return output + (bit_count + 7) / 8;
   }
 
   const RowShape<kPaddedRank> shape_;
   std::byte* const start_;
   std::byte* output_;
-  Buffer storage_;  // One byte for each bit of the second part.
-  int8_t* unary_;
+  // Up to 8 planes of a group: their number, and a byte per factor that has them in its high bits.
+  Buffer widths_;
+  Buffer low_bits_;
+  size_t width_count_ = 0;
+  Buffer quotients_;  // A byte for each factor of the groups that are not zero.
+  size_t group_count_ = 0;
 };
 
 // For each byte, the positions of its ones.
@@ -183,23 +230,27 @@ class ItemChunkDecoder {
  public:
   ItemChunkDecoder(uint32_t rank, size_t row_count, std::span<const std::byte> encoded)
       : shape_{rank}, input_(encoded) {
-    uint32_t first_part_bytes = 0;
-    std::memcpy(&first_part_bytes, TakeBytes(sizeof(uint32_t)), sizeof(uint32_t));
-    const std::byte* const first_part = TakeBytes(first_part_bytes);
+    PartSizes sizes{};
+    std::memcpy(&sizes, TakeBytes(sizeof(sizes)), sizeof(sizes));
+    const std::byte* const headers = TakeBytes(sizes[0]);
+    planes_ = {TakeBytes(sizes[1]), sizes[1]};
     FindOnes(input_, row_count * shape_.GetLayout().padded_rank);
-    input_ = {first_part, first_part_bytes};
+    input_ = {headers, sizes[0]};
   }
 
   HWY_INLINE void ReadRow(std::byte* row) {
-    ItemRowHeader header{};
-    std::memcpy(&header, TakeBytes(ItemRowHeader::kEmptyBytes), ItemRowHeader::kEmptyBytes);
+    uint16_t start = 0;
+    static_assert(sizeof(start) == ItemRowHeader::kEmptyBytes);
+    std::memcpy(&start, TakeBytes(sizeof(start)), sizeof(start));
+    auto header = std::bit_cast<ItemRowHeader>(uint64_t{start});
     RowState state{};
     SetItemQuantum(kMinItemQuantum, state);
-    if (header.shift == ItemRowHeader::kEmptyShift) {
-      std::memset(row, 0, shape_.GetLayout().padded_rank * sizeof(int16_t));
-    } else {
-      const std::byte* const rest = TakeBytes(ItemRowHeader::kBytes - ItemRowHeader::kEmptyBytes);
-      std::memcpy(&header, rest - ItemRowHeader::kEmptyBytes, ItemRowHeader::kBytes);
+    DSGD_FOR_EACH_GROUP StoreGroup(BroadcastCoefficient(0), row, index);
+    if (header.shift != ItemRowHeader::kEmptyShift) {
+      uint32_t rest = 0;
+      static_assert(sizeof(start) + sizeof(rest) == ItemRowHeader::kBytes);
+      std::memcpy(&rest, TakeBytes(sizeof(rest)), sizeof(rest));
+      header = std::bit_cast<ItemRowHeader>(uint64_t{rest} << 16 | start);
       SetItemQuantum(std::bit_cast<float>(static_cast<uint32_t>(header.quantum_exponent) << 23),
                      state);
       state.factor_accumulator =
@@ -212,7 +263,8 @@ class ItemChunkDecoder {
   }
 
   void Finish() const {
-    RequireValid(input_.empty() && positions_.size() == 1, kItemChunkSubject, "size");
+    RequireValid(input_.empty() && planes_.empty() && positions_.size() == 1, kItemChunkSubject,
+                 "size");
   }
 
  private:
@@ -221,10 +273,11 @@ class ItemChunkDecoder {
     return hn::LoadMaskBits(FactorTag(), reinterpret_cast<const uint8_t*>(&word));
   }
 
-  HWY_INLINE const std::byte* TakeBytes(size_t size) {
-    RequireValid(size <= input_.size(), kItemChunkSubject, "size");
-    return std::exchange(input_, input_.subspan(size)).data();
+  HWY_INLINE static const std::byte* TakeBytes(size_t size, std::span<const std::byte>& bytes) {
+    RequireValid(size <= bytes.size(), kItemChunkSubject, "size");
+    return std::exchange(bytes, bytes.subspan(size)).data();
   }
+  HWY_INLINE const std::byte* TakeBytes(size_t size) { return TakeBytes(size, input_); }
 
   // Sets positions_ to -1 and then the positions of the ones, modulo 2^16.
   HWY_INLINE void FindOnes(std::span<const std::byte> stream, size_t max_count) {
@@ -250,10 +303,15 @@ class ItemChunkDecoder {
   HWY_INLINE void ReadFactors(int shift, std::byte* row) {
     const std::byte* const widths =
         TakeBytes((shape_.GetLayout().padded_rank / kGroupSize + 1) / 2);
-    DSGD_FOR_EACH_GROUP {
-      const uint32_t width = static_cast<uint32_t>(widths[index / 2]) >> index % 2 * 4 & 15;
-      StoreGroup(width == kZeroGroupWidth ? BroadcastCoefficient(0) : ReadGroup(width, shift), row,
-                 index);
+    const auto get_width = [widths](size_t index) {
+      return static_cast<uint32_t>(widths[index / 2]) >> index % 2 * 4 & 15;
+    };
+    // No branch depends on the slice of an item.
+    uint32_t group_mask = 0;
+    DSGD_FOR_EACH_GROUP group_mask |= uint32_t{get_width(index) != kZeroGroupWidth} << index;
+    for (; group_mask != 0; group_mask &= group_mask - 1) {
+      const size_t index = std::countr_zero(group_mask);
+      StoreGroup(ReadGroup(get_width(index), shift), row, index);
     }
   }
 
@@ -267,7 +325,7 @@ class ItemChunkDecoder {
                                     hn::Add(hn::LoadU(FactorTag(), previous), one));
     }
     positions_ = positions_.subspan(kGroupSize);
-    const std::byte* const planes = TakeBytes(width * sizeof(BitPlane));
+    const std::byte* const planes = TakeBytes(width * sizeof(BitPlane), planes_);
     for (size_t plane = 0; plane < width; ++plane) {
       BitPlane bits = 0;
       std::memcpy(&bits, planes + plane * sizeof(bits), sizeof(bits));
@@ -287,6 +345,7 @@ class ItemChunkDecoder {
 
   const RowShape<kPaddedRank> shape_;
   std::span<const std::byte> input_;
+  std::span<const std::byte> planes_;
   Buffer storage_;
   std::span<const int16_t> positions_;  // From that of the last one that was read.
 };
@@ -321,10 +380,11 @@ namespace dsgd {
 HWY_EXPORT(EncodeItemChunkOnTarget);
 HWY_EXPORT(DecodeItemChunkOnTarget);
 
-// A group has half a byte of width, up to 14 planes, and its quotients.
+// A group has half a byte of width, up to 14 planes, and its quotients. The last store
+// writes up to 8 planes.
 size_t GetMaxItemChunkBytes(const RowLayout& layout, size_t row_count) {
   constexpr size_t kMaxGroupBytes = 1 + 14 * kGroupSize / 8 + HWY_NAMESPACE::kMaxUnaryBits / 8;
-  return sizeof(uint32_t) + sizeof(uint64_t) +
+  return sizeof(HWY_NAMESPACE::PartSizes) + kGroupSize +
          row_count * (HWY_NAMESPACE::ItemRowHeader::kBytes +
                       layout.padded_rank / kGroupSize * kMaxGroupBytes);
 }

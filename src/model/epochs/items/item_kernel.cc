@@ -5,6 +5,7 @@
 #include <cstring>
 #include <functional>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "base/simd_targets.h"
@@ -24,35 +25,51 @@ namespace {
 template <uint32_t kPaddedRank, uint32_t kUserBits>
 class ItemRunSolver {
  public:
-  // Steps either the sliced items or the others.
-  int64_t SolveRuns(const ItemPlan& plan, bool is_sliced, const BlockRuns& block,
+  int64_t SolveRuns(const ItemPlan& plan, const BlockRuns& block,
                     std::span<const BlockRuns::Run> runs, const std::byte* user_planes,
                     std::byte* item_rows) {
-    stepper_.Start(plan, is_sliced ? plan.GetSliceSize() : plan.layout.padded_rank);
+    stepper_.Start(plan, plan.layout.padded_rank);
+    slice_stepper_.Start(plan, plan.GetSliceSize());
+    const RowLayout layout = RowShape<kPaddedRank>{plan.layout.rank}.GetLayout();
     for (size_t first = 0; first < runs.size(); first += kMaxRunCount) {
       const auto batch = runs.subspan(first, std::min(kMaxRunCount, runs.size() - first));
-      SortRuns(batch, [&](const BlockRuns::Run& run) {
-        return plan.slice_count == 1 ||
-               plan.GetClass(plan.layout.GetState(item_rows + run.item * plan.layout.row_bytes))
-                       .is_sliced == is_sliced;
-      });
-      if (bucket_sizes_[0] == batch.size()) continue;
-      OrderRatings(plan.layout, block.GetRatings(), batch, user_planes, item_rows);
-      StepRuns(plan, batch);
+      if (plan.slice_count == 1) {
+        SortRuns(batch, [](uint32_t) { return false; });
+      } else {
+        SortRuns(batch, [&](uint32_t item) {
+          return plan.GetClass(layout.GetState(item_rows + item * layout.row_bytes)).is_sliced;
+        });
+      }
+      OrderRatings(layout, block.GetRatings(), batch, user_planes, item_rows);
+      StepPosition position;
+      StepRuns(plan, batch, 0, stepper_, position);
+      StepRuns(plan, batch, kLongBucket, slice_stepper_, position);
     }
-    return stepper_.GetError();
+    return AddFixedPoint(stepper_.GetError(), slice_stepper_.GetError());
   }
 
  private:
   static constexpr size_t kMaxRunCount = 2048;
+  // A short run's bucket is its size. That of a sliced item is kLongBucket higher.
   static constexpr size_t kLongBucket = kStepWindowSize + 1;
+  static constexpr size_t kBucketCount = 2 * kLongBucket + 1;
 
-  // Bucket 0 has the runs that are not selected.
-  HWY_INLINE void SortRuns(std::span<const BlockRuns::Run> runs, const auto& is_selected) {
+  struct StepPosition {
+    size_t run = 0;
+    size_t rating = 0;
+  };
+
+  HWY_INLINE void SortRuns(std::span<const BlockRuns::Run> runs, const auto& is_sliced) {
+    // A counter whose address waits for a row would delay the later loads, so the loops are
+    // separate.
+    uint8_t run_buckets[kMaxRunCount];
+    for (size_t index = 0; index < runs.size(); ++index) {
+      run_buckets[index] = std::min(BlockRuns::GetSize(runs[index]), kLongBucket) +
+                           kLongBucket * size_t{is_sliced(runs[index].item)};
+    }
     bucket_sizes_.fill(0);
     for (size_t index = 0; index < runs.size(); ++index) {
-      const size_t bucket =
-          std::min(BlockRuns::GetSize(runs[index]), kLongBucket) * size_t{is_selected(runs[index])};
+      const size_t bucket = run_buckets[index];
       buckets_[bucket][bucket_sizes_[bucket]++] = static_cast<uint16_t>(index);
     }
   }
@@ -81,13 +98,15 @@ class ItemRunSolver {
         output += size;
       }
     };
-    copy_bucket(kLongBucket, std::identity());
     // A constant size is faster to copy, and the next run overwrites the excess.
     static_assert(kStepWindowSize <= BlockRuns::kPaddingRatings);
-    for (size_t bucket = kStepWindowSize; bucket > 2; --bucket)
-      copy_bucket(bucket, [](size_t) { return kStepWindowSize; });
-    for (const size_t bucket : {2, 1}) copy_bucket(bucket, [](size_t) { return 2; });
-    ListUsers(layout, output - ordered_.data(), reinterpret_cast<const int8_t*>(user_planes));
+    for (const size_t offset : {size_t{0}, kLongBucket}) {
+      copy_bucket(offset + kLongBucket, std::identity());
+      for (size_t size = kStepWindowSize; size > 2; --size)
+        copy_bucket(offset + size, [](size_t) { return kStepWindowSize; });
+      for (const size_t size : {2, 1}) copy_bucket(offset + size, [](size_t) { return 2; });
+    }
+    ListUsers(layout, count, reinterpret_cast<const int8_t*>(user_planes));
     std::fill_n(row, kLaneCount, rows_[0]);
   }
 
@@ -104,40 +123,42 @@ class ItemRunSolver {
     stepper_.PrefetchFirstUsers(users, count);
   }
 
-  HWY_INLINE void StepRuns(const ItemPlan& plan, std::span<const BlockRuns::Run> runs) {
-    std::byte* const* row = rows_;
-    size_t position = 0;
+  HWY_INLINE void StepRuns(const ItemPlan& plan, std::span<const BlockRuns::Run> runs,
+                           size_t bucket_offset, auto& stepper, StepPosition& position) {
     const auto take_ratings = [&](size_t count) {
-      position += count;
-      return OrderedRatings{&users_[position - count], &values_[position - count]};
+      const size_t first = std::exchange(position.rating, position.rating + count);
+      return OrderedRatings{&users_[first], &values_[first]};
     };
-    for (const uint16_t index : GetBucket(kLongBucket)) {
-      const size_t max_size = plan.GetClass(plan.layout.GetState(*row)).max_step_ratings;
+    for (const uint16_t index : GetBucket(bucket_offset + kLongBucket)) {
+      std::byte* const row = rows_[position.run++];
+      const size_t max_size = plan.GetClass(plan.layout.GetState(row)).max_step_ratings;
       for (size_t rest = BlockRuns::GetSize(runs[index]); rest > 0;) {
         const size_t size = std::min(rest, max_size);
-        stepper_.StepLongRun(*row, size, take_ratings(size));
+        stepper.StepLongRun(row, size, take_ratings(size));
         rest -= size;
       }
-      ++row;
     }
     for (size_t size = kStepWindowSize; size > 0; --size) {
-      for (size_t rest = bucket_sizes_[size]; rest > 0;) {
+      for (size_t rest = bucket_sizes_[bucket_offset + size]; rest > 0;) {
         const size_t count = std::min<size_t>(rest, kLaneCount);
+        std::byte* const* const rows = rows_ + position.run;
         if (size == 1) {
-          stepper_.template StepShortRuns<1>(row, count, size, take_ratings(count));
+          stepper.template StepShortRuns<1>(rows, count, size, take_ratings(count));
         } else {
-          stepper_.template StepShortRuns<0>(row, count, size, take_ratings(count * size));
+          stepper.template StepShortRuns<0>(rows, count, size, take_ratings(count * size));
         }
-        row += count;
+        position.run += count;
         rest -= count;
       }
     }
   }
 
   ItemStepper<kPaddedRank, kUserBits> stepper_;
-  // The indices of the runs, by size. The padding spreads the buckets over the sets of the cache.
-  uint16_t buckets_[kLongBucket + 1][kMaxRunCount + 32];
-  std::array<size_t, kLongBucket + 1> bucket_sizes_;
+  static_assert(kPaddedRank <= ItemPlan::kMaxSliceCount * kGroupSize);
+  ItemStepper<kPaddedRank == 0 ? 0 : kGroupSize, kUserBits> slice_stepper_;
+  // The indices of the runs. The padding spreads the buckets over the sets of the cache.
+  uint16_t buckets_[kBucketCount][kMaxRunCount + 32];
+  std::array<size_t, kBucketCount> bucket_sizes_;
   // These are in the order of the steps.
   std::byte* rows_[kMaxRunCount + kLaneCount];
   std::vector<BlockEntry> ordered_;
@@ -154,18 +175,14 @@ ItemRunSolver<kPaddedRank, kUserBits>& GetThreadSolver() {
 int64_t SolveItemRunsOnTarget(const ItemPlan& plan, const BlockRuns& block,
                               std::span<const BlockRuns::Run> runs, const std::byte* user_planes,
                               std::byte* item_rows) {
-  const auto solve_runs = [&](bool is_sliced, uint32_t factor_count) HWY_ATTR {
-    return VisitPaddedRank(factor_count, [&]<uint32_t kPaddedRank>() HWY_ATTR {
-      const auto solve = [&](auto& solver) HWY_ATTR {
-        return solver.SolveRuns(plan, is_sliced, block, runs, user_planes, item_rows);
-      };
-      return plan.user_bits == 4 ? solve(GetThreadSolver<kPaddedRank, 4>())
-                                 : solve(GetThreadSolver<kPaddedRank, 8>());
-    });
-  };
-  const int64_t error = solve_runs(/*is_sliced=*/false, plan.layout.rank);
-  if (plan.slice_count == 1) return error;
-  return AddFixedPoint(error, solve_runs(/*is_sliced=*/true, plan.GetSliceSize()));
+  return VisitPaddedRank(plan.layout.rank, [&]<uint32_t kPaddedRank>() HWY_ATTR {
+    if constexpr (kPaddedRank % kNibblesPerLine == 0) {
+      if (plan.user_bits == 4)
+        return GetThreadSolver<kPaddedRank, 4>().SolveRuns(plan, block, runs, user_planes,
+                                                           item_rows);
+    }
+    return GetThreadSolver<kPaddedRank, 8>().SolveRuns(plan, block, runs, user_planes, item_rows);
+  });
 }
 
 }  // namespace

@@ -67,7 +67,7 @@ class ItemPlan {
   const RowLayout layout;
   const std::vector<float> whitening;  // By padded dimension.
   const uint32_t slice_count;          // It is 1 if no item is sliced.
-  const uint32_t user_bits;  // Of a high part (user_planes.h): 4 or 8.
+  const uint32_t user_bits;            // Of a high part (user_planes.h): 4 or 8.
 
  private:
   static constexpr uint32_t kFirstClassCode = 0x3F80;  // The upper half of 1.0F.

@@ -85,8 +85,8 @@ class ItemStepper {
       Groups sum;
       ClearGroups(sum);
       for (size_t offset = 0; offset < size; ++offset)
-        AddUser(windows_[offset].coefficients[lane],
-                ratings.users[lane * size + offset], items_.first_factors[lane], sum);
+        AddUser(windows_[offset].coefficients[lane], ratings.users[lane * size + offset],
+                items_.first_factors[lane], sum);
       SetDirection(sum, lane);
     }
     ComputeShortSteps();
@@ -197,7 +197,8 @@ class ItemStepper {
   // A slice may be in any line.
   HWY_INLINE void PrefetchUser(const int8_t* user) const {
     __builtin_prefetch(user, /*rw=*/0, /*locality=*/2);
-    for (size_t offset = kCacheLineBytes; offset < padded_rank_ * kUserBits / 8; offset += kCacheLineBytes)
+    for (size_t offset = kCacheLineBytes; offset < padded_rank_ * kUserBits / 8;
+         offset += kCacheLineBytes)
       __builtin_prefetch(user + offset, /*rw=*/0, /*locality=*/2);
   }
 
@@ -271,15 +272,18 @@ class ItemStepper {
         [[unlikely]]
       PrefetchTranslations(user + OrderedRatings::kPrefetchDistance, OrderedRatings::kBurstSize);
     ProductAccumulator products;
-    DSGD_FOR_EACH_GROUP products.Add(factors[index], LoadPlaneGroup<kUserBits>(bytes, GetUserGroup(first_factor, index)));
+    DSGD_FOR_EACH_GROUP products.Add(
+        factors[index], LoadPlaneGroup<kUserBits>(bytes, GetUserGroup(first_factor, index)));
     window.products[lane] = products.Finish();
     window.headers[lane] = LoadUserHeader(bytes);
   }
 
-  HWY_INLINE void AddUser(Coefficient coefficient, const int8_t* bytes, size_t first_factor, Groups& sum) const {
+  HWY_INLINE void AddUser(Coefficient coefficient, const int8_t* bytes, size_t first_factor,
+                          Groups& sum) const {
     const Group multiplier = BroadcastCoefficient(coefficient);
     DSGD_FOR_EACH_GROUP {
-      const Group factors = LoadPlaneGroup<kUserBits, /*kIsScaled=*/true>(bytes, GetUserGroup(first_factor, index));
+      const Group factors =
+          LoadPlaneGroup<kUserBits, /*kIsScaled=*/true>(bytes, GetUserGroup(first_factor, index));
       sum[index] = AddGroups(sum[index], MultiplyGroups(factors, multiplier));
     }
   }

@@ -23,7 +23,8 @@ HWY_INLINE uint32_t LoadUserHeader(const int8_t* high_bytes) {
       hn::BitsFromMask(tag, hn::IsNegative(hn::BitCast(tag, hn::ShiftLeft<7>(words)))));
 }
 
-// Returns the high parts of group `index`. With kIsScaled, they are in the highest bits of the lanes.
+// Returns the high parts of group `index`. With kIsScaled, they are in the highest bits of the
+// lanes.
 template <uint32_t kUserBits, bool kIsScaled = false>
 HWY_INLINE Group LoadPlaneGroup(const int8_t* bytes, size_t index) {
   Group group;
@@ -36,8 +37,10 @@ HWY_INLINE Group LoadPlaneGroup(const int8_t* bytes, size_t index) {
       if constexpr (kIsScaled) values = hn::ShiftLeft<8>(values);
     } else {
       const auto* const words = reinterpret_cast<const int16_t*>(bytes) + index / 4 * kGroupSize;
-      values = hn::ShiftLeftSame(hn::LoadU(FactorTag(), words + first), static_cast<int>(index % 4 * 4));
-      values = kIsScaled ? hn::And(values, hn::Set(FactorTag(), -4096)) : hn::ShiftRight<12>(values);
+      values =
+          hn::ShiftLeftSame(hn::LoadU(FactorTag(), words + first), static_cast<int>(index % 4 * 4));
+      values =
+          kIsScaled ? hn::And(values, hn::Set(FactorTag(), -4096)) : hn::ShiftRight<12>(values);
     }
   }
   return group;

@@ -55,7 +55,8 @@ HWY_INLINE void SplitUserFactors(const float* factors, size_t count, float disco
   constexpr int16_t kMaxHigh = (1 << (kUserBits - 1)) - 1;
   constexpr size_t kGroupsPerStore = kUserBits == 8 ? 1 : 4;
   const hn::Rebind<int8_t, FactorTag> byte_tag;
-  const auto broadcast = [](auto value) HWY_ATTR { return hn::Set(FactorTag(), static_cast<int16_t>(value)); };
+  const auto broadcast = [](auto value)
+                             HWY_ATTR { return hn::Set(FactorTag(), static_cast<int16_t>(value)); };
   const uint32_t header = CreateUserHeader(factors, count, kMaxHigh, discount);
   const auto multiplier = hn::Set(FloatTag(), kLowByteUnits / GetUserScale(header));
   const auto split_part = [&](size_t index, size_t lane) HWY_ATTR {
@@ -69,30 +70,36 @@ HWY_INLINE void SplitUserFactors(const float* factors, size_t count, float disco
       // A part whose lowest bit is not the header's moves towards its value, and within kMaxHigh.
       const auto bits = hn::LoadU(FactorTag(), &kHeaderBits[index][lane]);
       const auto is_odd = hn::TestBit(rounded, broadcast(1));
-      const auto differences = hn::And(bits, hn::Xor(broadcast(header), hn::VecFromMask(FactorTag(), is_odd)));
-      const auto is_above = hn::Or(hn::Gt(hn::ShiftLeft<7>(rounded), values), hn::Eq(rounded, broadcast(kMaxHigh)));
-      const auto steps = hn::Or(hn::VecFromMask(FactorTag(), hn::AndNot(hn::Eq(rounded, broadcast(-kMaxHigh)), is_above)), broadcast(1));
+      const auto differences =
+          hn::And(bits, hn::Xor(broadcast(header), hn::VecFromMask(FactorTag(), is_odd)));
+      const auto is_above =
+          hn::Or(hn::Gt(hn::ShiftLeft<7>(rounded), values), hn::Eq(rounded, broadcast(kMaxHigh)));
+      const auto steps = hn::Or(
+          hn::VecFromMask(FactorTag(), hn::AndNot(hn::Eq(rounded, broadcast(-kMaxHigh)), is_above)),
+          broadcast(1));
       rounded = hn::Add(rounded, hn::IfThenZeroElse(hn::Eq(differences, broadcast(0)), steps));
     }
-    hn::StoreU(hn::DemoteTo(byte_tag, hn::Sub(values, hn::ShiftLeft<7>(rounded))), byte_tag, low + k);
+    hn::StoreU(hn::DemoteTo(byte_tag, hn::Sub(values, hn::ShiftLeft<7>(rounded))), byte_tag,
+               low + k);
     return rounded;
   };
   for (size_t index = 0; index < count / kGroupSize; index += kGroupsPerStore) {
     DSGD_UNROLL for (size_t lane = 0; lane < kGroupSize; lane += 2 * kPartLanes) {
       auto parts = split_part(index, lane);
-      DSGD_UNROLL for (size_t next = 1; next < kGroupsPerStore; ++next)
-        parts = hn::OrAnd(hn::ShiftLeft<4>(parts), split_part(index + next, lane), broadcast(15));
+      DSGD_UNROLL for (size_t next = 1; next < kGroupsPerStore; ++next) parts =
+          hn::OrAnd(hn::ShiftLeft<4>(parts), split_part(index + next, lane), broadcast(15));
       if constexpr (kUserBits == 8) {
         hn::StoreU(hn::DemoteTo(byte_tag, parts), byte_tag, high + index * kGroupSize + lane);
       } else {
-        hn::StoreU(parts, FactorTag(), reinterpret_cast<int16_t*>(high) + index / 4 * kGroupSize + lane);
+        hn::StoreU(parts, FactorTag(),
+                   reinterpret_cast<int16_t*>(high) + index / 4 * kGroupSize + lane);
       }
     }
   }
 }
 
-void SplitUserFactorsOnTarget(const float* factors, size_t count, uint32_t user_bits, float discount,
-                              int8_t* high, int8_t* low) {
+void SplitUserFactorsOnTarget(const float* factors, size_t count, uint32_t user_bits,
+                              float discount, int8_t* high, int8_t* low) {
   if (user_bits == 8) return SplitUserFactors<8>(factors, count, discount, high, low);
   SplitUserFactors<4>(factors, count, discount, high, low);
 }
@@ -101,7 +108,8 @@ void JoinUserFactorsOnTarget(const int8_t* high, const int8_t* low, uint32_t use
                              std::span<const float> inverse_whitening, float* factors) {
   const auto scale = hn::Set(FloatTag(), GetUserScale(LoadUserHeader(high)) / kLowByteUnits);
   for (size_t index = 0; index < inverse_whitening.size() / kGroupSize; ++index) {
-    const Group highs = user_bits == 8 ? LoadPlaneGroup<8>(high, index) : LoadPlaneGroup<4>(high, index);
+    const Group highs =
+        user_bits == 8 ? LoadPlaneGroup<8>(high, index) : LoadPlaneGroup<4>(high, index);
     const Group lows = LoadPlaneGroup<8>(low, index);
     DSGD_UNROLL for (size_t part = 0; part < kPartCount; ++part) {
       const auto values = hn::Add(hn::ShiftLeft<7>(highs.parts[part]), lows.parts[part]);
@@ -148,7 +156,10 @@ struct PlaneOffsets {
 class UserRowJoiner {
  public:
   UserRowJoiner(const RowLayout& layout, const Buffer& whitening)
-      : layout_(layout), user_bits_(whitening.AsSpan<float>().back() == 4 ? 4 : 8), inverse_whitening_(layout.padded_rank), factors_(layout.padded_rank) {
+      : layout_(layout),
+        user_bits_(whitening.AsSpan<float>().back() == 4 ? 4 : 8),
+        inverse_whitening_(layout.padded_rank),
+        factors_(layout.padded_rank) {
     std::ranges::transform(whitening.AsSpan<float>().first(layout.rank), inverse_whitening_.begin(),
                            [](float value) { return 1 / value; });
   }
@@ -227,10 +238,11 @@ Buffer ReadUserRow(const RowLayout& layout, const StripeRows& rows, size_t user)
   if (rows.user_whitening.empty())
     return rows.users.Slice(user * layout.row_bytes, layout.row_bytes);
   UserRowJoiner joiner(layout, rows.user_whitening);
-  const PlaneOffsets offsets(layout, joiner.GetUserBits(), rows.users.size() / layout.row_bytes, user);
+  const PlaneOffsets offsets(layout, joiner.GetUserBits(), rows.users.size() / layout.row_bytes,
+                             user);
   Buffer row = Buffer::Allocate(layout.row_bytes);
   joiner.JoinRow(rows.users.data() + (user - offsets.slot) * layout.row_bytes, offsets,
-               row.mutable_data());
+                 row.mutable_data());
   return row;
 }
 

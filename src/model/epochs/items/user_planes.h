@@ -1,12 +1,13 @@
 // The form in which an item epoch reads the users. It takes the place of their rows, and has the
-// same size. The kernel fetches only a user's high parts: one or two aligned cache lines at rank 128.
+// same size. The kernel fetches only a user's high parts: one or two aligned cache lines at rank
+// 128.
 //
 // The users form tiles of kPlaneTileUsers, of which the last may have fewer. A tile has three
 // arrays: the high parts of all its users, their low bytes, and their RowStates. A whitened factor
-// is (high + low / 128) times the user's scale. A high part is a byte or a nibble. In a cache line of
-// nibbles, the 16-bit word k has factor k of four groups, from its highest bits on, and the second
-// half of the array is 0. The lowest bits of a user's first kUserHeaderBits bytes are a header: the
-// scale, and the discount of the user's squared weights.
+// is (high + low / 128) times the user's scale. A high part is a byte or a nibble. In a cache line
+// of nibbles, the 16-bit word k has factor k of four groups, from its highest bits on, and the
+// second half of the array is 0. The lowest bits of a user's first kUserHeaderBits bytes are a
+// header: the scale, and the discount of the user's squared weights.
 #pragma once
 
 #include <bit>
@@ -28,7 +29,7 @@ inline constexpr uint32_t kUserDiscountMask = 127;
 inline constexpr int kUserScaleShift = 15;
 inline constexpr int kUserDiscountShift = 20;
 
-inline constexpr size_t kNibblesPerLine = 4 * kGroupSize;
+inline constexpr size_t kNibblesPerLine = size_t{4} * kGroupSize;
 
 constexpr size_t GetHighBytesOffset(const RowLayout& layout, uint32_t user_bits, size_t user) {
   const size_t user_bytes = layout.padded_rank * user_bits / 8;

@@ -20,7 +20,8 @@ namespace dsgd::HWY_NAMESPACE {
 namespace {
 
 // Multiplies the factors by 1 - learning_rate, subtracts the terms of `self_weights`, and whitens.
-HWY_INLINE void ScaleItemStart(const ItemPlan& plan, const float* self_weights, const RowState& state, float* factors) {
+HWY_INLINE void ScaleItemStart(const ItemPlan& plan, const float* self_weights,
+                               const RowState& state, float* factors) {
   // Very unequal weights overstate the term, which then amplifies the row in every epoch.
   constexpr float kMaxSelfShare = 2;
   const SolverParameters& parameters = plan.parameters;
@@ -31,29 +32,39 @@ HWY_INLINE void ScaleItemStart(const ItemPlan& plan, const float* self_weights, 
   const size_t size = plan.layout.padded_rank / slice_count;
   const size_t first = GetItemSlice(state) * size;
   for (size_t k = first; k < first + size; k += kPartLanes) {
-    const auto load = [k](const float* values) HWY_ATTR { return hn::LoadU(FloatTag(), values + k); };
-    const auto self_shares = broadcast(sqrt_count * sqrt_count) * load(self_weights) / (load(parameters.penalties.data()) + regularization);
-    const auto shares = broadcast(1 - parameters.learning_rate) - hn::Min(self_shares, broadcast(kMaxSelfShare * parameters.fixed_scale));
-    hn::StoreU(load(factors) * (shares / load(plan.whitening.data())) * broadcast(static_cast<float>(slice_count)), FloatTag(), factors + k);
+    const auto load = [k](const float* values)
+                          HWY_ATTR { return hn::LoadU(FloatTag(), values + k); };
+    const auto self_shares = broadcast(sqrt_count * sqrt_count) * load(self_weights) /
+                             (load(parameters.penalties.data()) + regularization);
+    const auto shares = broadcast(1 - parameters.learning_rate) -
+                        hn::Min(self_shares, broadcast(kMaxSelfShare * parameters.fixed_scale));
+    hn::StoreU(load(factors) * (shares / load(plan.whitening.data())) *
+                   broadcast(static_cast<float>(slice_count)),
+               FloatTag(), factors + k);
   }
   std::fill(factors, factors + first, 0);
   std::fill(factors + first + size, factors + plan.layout.padded_rank, 0);
 }
 
-void StartItemOnTarget(const ItemPlan& plan, const float* self_weights, float* factors, uint32_t seed, std::byte* row) {
+void StartItemOnTarget(const ItemPlan& plan, const float* self_weights, float* factors,
+                       uint32_t seed, std::byte* row) {
   RowState& state = plan.layout.GetState(row);
   ScaleItemStart(plan, self_weights, state, factors);
   const RowShape<0> shape_{plan.layout.rank};
   RowShape<0>::FloatGroups groups;
   DSGD_FOR_EACH_GROUP groups[index] = LoadFloatGroup(factors, index);
-  SetItemQuantum(StoreWhitenedFactors(shape_, groups, plan.GetClass(state).spacing, seed, row), state);
+  SetItemQuantum(StoreWhitenedFactors(shape_, groups, plan.GetClass(state).spacing, seed, row),
+                 state);
 }
 
 void UnwhitenItemOnTarget(const ItemPlan& plan, const std::byte* row, float* factors) {
   const auto quantum = hn::Set(FloatTag(), GetItemQuantum(plan.layout.GetState(row)));
   for (size_t k = 0; k < plan.layout.padded_rank; k += kPartLanes) {
-    const auto integers = hn::LoadU(hn::Rebind<int16_t, FloatTag>(), reinterpret_cast<const int16_t*>(row) + k);
-    hn::StoreU(hn::ConvertTo(FloatTag(), hn::PromoteTo(PairTag(), integers)) * quantum * hn::LoadU(FloatTag(), &plan.whitening[k]), FloatTag(), factors + k);
+    const auto integers =
+        hn::LoadU(hn::Rebind<int16_t, FloatTag>(), reinterpret_cast<const int16_t*>(row) + k);
+    hn::StoreU(hn::ConvertTo(FloatTag(), hn::PromoteTo(PairTag(), integers)) * quantum *
+                   hn::LoadU(FloatTag(), &plan.whitening[k]),
+               FloatTag(), factors + k);
   }
 }
 
@@ -97,7 +108,8 @@ void StartItemRows(const ItemPlan& plan, std::span<const float> rotation, Buffer
     RowState& state = layout.GetState(row);
     const uint32_t seed = GetDitherSeed(state.factor_accumulator + factors[0]);
     UpdateItemCount(plan.parameters, state);
-    if (plan.GetClass(state).is_sliced) SetItemSlice(HashCounter(seed, item) % plan.slice_count, state);
+    if (plan.GetClass(state).is_sliced)
+      SetItemSlice(HashCounter(seed, item) % plan.slice_count, state);
     HWY_DYNAMIC_DISPATCH(StartItemOnTarget)(plan, self_weights.data(), factors, seed, row);
   });
 }
