@@ -31,8 +31,11 @@ NDCG@10 of all users and of light ones. The event log has 1M users, 65M pairs an
 | Its eight smallest markets | .01548 | | .01537 (3) |
 | Generated pairs, 200M | .1278, .1056 | | .1281, .1062 (2) |
 | The same at rank 16, two seeds | .1145, .1024 | .1140, .1017 (2) | .1138, .1017 (sketches alone) |
+| 20M pairs at rank 16, eight seeds | .1226, .1090 | | .1221, .1089 (2) |
 | Last.fm 2K, forced to five compact epochs, eight seeds | .2678, .2975 | .2679, .2966 (2) | .2676, .2958 (2) |
 | [Four markets without hits](../bugs/model/rounded-random-items.md): own tracks | 100, 92, 91, 32% | 100, 93, 91, 59% (3) | 100, 91, 99, 52% (3) |
+
+A night of 200M users on 32 machines received 0.07, 0.31 and 0.27 GB per worker in its user epochs. They took 5.4, 6.6 and 7.2 s with the first column below (one run).
 
 ## Speed
 

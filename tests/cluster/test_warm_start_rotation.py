@@ -23,6 +23,20 @@ def test_no_rotation_is_closer(tmp_path):
     assert np.linalg.norm(new - old) < 1.01 * np.linalg.norm(new @ left @ right - old)
 
 
+def test_five_compact_epochs_keep_the_directions_of_the_previous_night(tmp_path):
+    log = "synthetic:users=30000,items=60000,days=29,first_day=2027-01-01"
+    job = [log, "--objective=plays", "--time-column=day", "--rank=32", "--epochs=5"]
+    job.append("--item-precision=compact")
+    run_dsgd_json("train", *job, "--until=2027-01-29", "--output", tmp_path / "old")
+    job += ["--since=2027-01-02", "--warm-start", tmp_path / "old"]
+    run_dsgd_json("train", *job, "--output", tmp_path / "new")
+    tables = [pd.read_parquet(tmp_path / name / "items.parquet") for name in ("old", "new")]
+    items = pd.merge(*tables, on="id")
+    old, new = np.stack(items.features_x), np.stack(items.features_y)
+    norms = np.linalg.norm(old, axis=1) * np.linalg.norm(new, axis=1)
+    assert np.median((old * new).sum(axis=1) / norms) > 0.9
+
+
 def test_the_rotation_is_the_same_after_a_checkpoint_without_segments(start_cluster):
     cluster = start_cluster()
     cluster.run("submit", *JOB, "--model=old", "--wait")

@@ -7,6 +7,8 @@ An item's own row is several times stronger than its market's mean, so that erro
 
 **Fix.** The first epoch replaces each random item by the signs of its whitened factors, which 1 bit represents exactly. Users then contain the very row that is cancelled.
 
+[Sketches](../../design/user-epoch-bytes.md) have since replaced the signs.
+
 **Cost.** Two Hadamard transforms per item. That epoch sends 20 bytes per item instead of 36 or more.
 
 **Test.** The third market of `tests/cluster/test_regional_market.py`, which had 0.06% and now has 57%.
