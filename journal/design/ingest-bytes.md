@@ -37,3 +37,22 @@ The first round sends 1,720 MB instead of 3,070 cold, and 62 instead of 110 in a
 | **PEXT and PDEP, and a shortcut for the value 1** | 0.68 | 0.62 |
 
 That is about 15 ns more per event, against 105 core-nanoseconds less for its bytes on those machines. On one machine it is a small loss. We had guessed that the portable form would be limited by its instruction count; its chain of 25 dependent vector operations was the limit.
+
+
+## Tags and repeats
+
+A packed id with the value 1 now has no tag, and a row that equals one of the 64 before it in its run takes one byte. The first round of [the night's benchmark](ingest-rounds.md#the-night-of-27b-pairs) sends 101 MB instead of 123,
+and 2,860 MB instead of 3,458 cold. Rows in time order have runs of one, and gain only the tag. A shared list of the 64,000 most popular ids would save another fifth, calculated, but readers would have to wait for a sample of the input.
+
+## A slow peer
+
+On 64 machines the cold read received 105 MB/s per worker, while the copies reached 240 MB/s on the median worker and 124 on the slowest. Every batch has rows for every peer, so the 32 MB that a reader could queue
+filled with those of the slowest one. These are the seconds of a fluid model with three seeds: 64 links of 250 MB/s, of which 6% are at 100 MB/s for 10 s. It was not measured on machines.
+
+| A reader waits at | 14.8 GB per worker | 0.53 GB |
+|---|---|---|
+| 32 MB | 105, 102, 102 | 5.3 |
+| 32 MB, counting at most 1 MB per peer | 76, 79, 74 | 5.3 |
+| **288 MB; built as 4 MB per worker, within a sixteenth of the spare memory** | 71, 73, 71 | 5.3 |
+
+A night's read is shorter than a slow period, so it takes as long as its slowest receiver in any case.

@@ -45,7 +45,7 @@ maximum of that many Poisson counts. It is an estimate, so the largest block can
 | 14 | Send the rows of the stored shards of the worker's own stripes. Unless all users are needed, they were read and reduced beside the earlier rounds. | Exchange, reduction (warm start) |
 | 15 | Assemble initial shards. | None |
 
-`--min-item-pairs` adds three rounds after round 6, which count the items as rounds 9 and 10 do and drop the rare ones. [Their costs](ingest-rounds.md) are mostly bytes on the links.
+`--min-item-pairs` adds three rounds after round 6, which count each item's pairs up to that limit and drop the rare items. [Their costs](ingest-rounds.md) are mostly bytes on the links.
 
 Up to 256 workers exchange data directly. More form about sqrt(workers) groups and send through a relay in the
 destination's group, which doubles the bytes and keeps each of 1,000 workers within 75 destinations. Reductions use a tree

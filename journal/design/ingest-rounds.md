@@ -56,6 +56,42 @@ The memory estimate had the same error, at 22 bytes per pair.
 
 The profile after the merge is now flat: no function has over 4%, except the kernel's clearing of new pages. A worker's 26 stripes leave a fifth of 8 threads' time idle while they are built, about 0.5 s, which was left.
 
+### The night of 27B pairs
+
+Its rounds took 48 s on 64 x 8 cores. In each, the last worker needed twice the median's time, because some host is always at half speed for about 10 s.
+No stretch without a barrier can be that long, so by calculation merging rounds gains nothing, and each core-second less saves a fifth of a second. The changes below only remove work, and each left the benchmark's checksum unchanged.
+
+    log=synthetic:users=2400000,items=18000000,days=35,first_day=2027-01-01,seed=907
+    ingest_benchmark $log --plays --time-column day --half-life 14d --refit --since 2027-01-02 --until 2027-01-30 --validation-after 2027-01-29 \
+      --user-groups $log,split=groups --min-item-pairs 2 --workers 2 --threads 4 --nights 1 --snapshot-directory DIRECTORY --log-rounds
+
+That is 161M pairs and 12M items, after a run one day earlier that fills the directory. The machine's load average was 40 to 150, and the later build also has other changes to the cache and to the rounding of values.
+
+| CPU seconds, three alternating runs | Before | After |
+|---|---|---|
+| Merge | 17.6, 18.2, 16.6 | 14.5, 12.7, 12.9 |
+| Offers, and the count for `--min-item-pairs` | 14.9, 15.7, 15.2 | 8.9, 8.4, 6.9 |
+| Weigh and move users, which is mostly the charts and does not grow with the input | 20.8, 19.3, 21.4 | 7.7, 7.5, 5.7 |
+| List, weigh and route items | 11.3, 9.8, 11.0 | 6.9, 7.1, 6.2 |
+| Build stripes | 10.0, 10.9, 9.9 | 8.4, 8.1, 8.9 |
+| **All, with the read** | **82.6, 81.5, 80.3** | **52.6, 49.8, 46.8** |
+
+| Change | CPU seconds of its functions, from single profiles |
+|---|---|
+| The first count stops at `--min-item-pairs`, in one shared byte per item, and also finds the items to offer | 1.5 to 1.1, and 14 MB of lists instead of 19 |
+| The full count sorts each batch of pairs by partition, instead of keeping two bytes per item and thread | Equal here, at 1.2. On machines with 8 threads the bytes had cost 1.7 times as much per pair; not timed there since |
+| A bucket's lists are merged without indexing and sorting its shared ids | 4.3 to 1.2. It follows the distinct items per worker, so a large cluster gains less |
+| The ids of charts are prefetched in order of their indices, and summed by group | 12 to 3.3 |
+| The checksum's table marks the used items, instead of a bitmap per stripe | 2.5 to 1.7 |
+| A pair with a row of the new day passes on the exact sum of its older rows | 0.8 to 0.4 in `SumGroupedRows` |
+| [Indices follow the hashes](partition-cache.md#design) | 2.4 to 1.3 for the passes over items, in two alternating runs. A cold job translates its rows once more |
+| `ReadCountedId` builds its result in place. The copy had waited for its own stores | 1.0 to 0.4 in the dictionary alone |
+| Radix sort of blocks; a hash table for the pairs that the holdout changes; sums kept in registers | 1.2 to 0.8; 1.2 to 0.4; 0.6 to 0.2 |
+| Idle threads help with the last stripes | The same CPU time. It needs 8 threads to show, and was not timed |
+
+**Failures.** A burst of prefetches did not load a partition of counters, and plain loads did, 2.5 times as fast. Spreading the checksum's prefetches over five points of the next user's work was slower than one burst.
+**Not built**, at a calculated 1 s or less each: correcting the first count instead of counting again, which needs 20 bytes per item, and building the cached dictionary during the read, which needs a second copy of its ids.
+
 ## Rounding of play values
 
 NDCG@10 of `dsgd train` with a half-life, as the mean of three seeds, or of two for the short half-lives. The columns are the spacing's largest share of the standard deviation.

@@ -11,6 +11,8 @@ weighs the rows, and encodes the next snapshot, in one pass over each user.
 
 - **Items keep their indices.** The dictionary is stored in (hash, id) order. A job merges the new day's items into it without a hash table, gives them free indices, and never sorts it again.
   Pairs are translated only if they come from a second snapshot. The ids of expired items stay for one more job.
+- **Indices follow the hashes.** Seven passes visit the items in hash order, and each missed the cache for every item. So a cold job renumbers them: by the bit width of their first index, which keeps popular items together,
+  and then by hash. A new item takes the index of an expired one from its chunk.
 - **Rows stay grouped by pair.** The new rows are inserted in place, and a pair's sum is the difference of two prefix sums, if those are exact. Only pairs with several series take the general path.
 - **Rows, not sums.** A decayed row is rounded before it is summed, so a sum per day would change the bits. A row whose time is its
   partition's takes 1 byte, a time of day 3 to 5 more, and a pair 3 or 4.

@@ -28,9 +28,12 @@ float GetLogarithmicMultiple(int32_t index) {
 inline int64_t ValueCoder::GetGridIndex(float value) const {
   const double multiple = std::abs(value) * inverse_spacing_;
   int64_t index = std::max<int64_t>(static_cast<int64_t>(2 * multiple + 1) / 2, int{value != 0});
-  if (is_logarithmic_ && index > kMaxLinearIndex) {
+  if (is_logarithmic_) {
     const auto bits = std::bit_cast<int32_t>(static_cast<float>(multiple));
-    index = ((bits + (1 << (kGridIndexShift - 1))) >> kGridIndexShift) - kGridIndexBias;
+    const int64_t rounded =
+        ((bits + (1 << (kGridIndexShift - 1))) >> kGridIndexShift) - kGridIndexBias;
+    index ^=
+        (index ^ rounded) & -int64_t{index > kMaxLinearIndex};  // A branch would be unpredictable.
   }
   return value < 0 ? -index : index;
 }
