@@ -50,6 +50,9 @@ The first pass reads the rows, and nothing else can be rebuilt once two holders 
 On four local workers with links of 20 MB/s, the copies took 2.0, 1.9 and 1.9 s instead of 2.3, 2.2 and 2.3, which is about the time from the first built stripe to the placement. That time is 4 to 6 s on 64 machines (calculated).
 A standby holds at most one segment's blocks more during the last rounds, and drops them when ingest lacks memory.
 
+**A worker sends its own segment first.** A slow host had given half of its link to parts that it only forwards, so its two standbys were late too. Until they have requested every part, it forwards one part for four of its own.
+On five local workers with links of 5 MB/s, one of which sends 2 MB/s, the copies took 11.0 and 10.7 s instead of 12.7 and 13.4. With equal links they took 7.0 s twice, instead of 6.9 twice.
+
 ## Not built
 
 | Option | Calculated effect | Why not |

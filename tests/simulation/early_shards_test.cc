@@ -86,9 +86,10 @@ TEST(EarlyShards, BypassAStalledDiskBeforeTheCommit) {
           return byte_count;
         };
         const uint64_t byte_count = count_sent_bytes();
-        SetMetaTaskDelay(script, 20s);
+        SetMetaTaskDelay(script, 90s);  // Two passes then outlast the 2 s until a replication.
         script.WaitUntil([&] { return count_sent_bytes() > byte_count; }, "a replication");
         EXPECT_NE(state.timer(), RunState::COMMIT);
+        SetMetaTaskDelay(script, script.cluster.scenario.max_task_delay);
         ExpectPromptCommit(script);
       },
       CreateComparedJobs);

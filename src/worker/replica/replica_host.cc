@@ -80,6 +80,7 @@ void ReplicaHost::SetPlacement(std::shared_ptr<const Placement> placement) {
     }
   }
   ingested_.clear();
+  for (auto& [segment, slot] : slots_) ResumeRequests(slot);
   for (PeerBatch& batch : std::exchange(early_batches_, {})) Receive(std::move(batch));
   RequestPoll();
 }
@@ -253,7 +254,24 @@ void ReplicaHost::ReceiveRepair(const PeerBatch& batch) {
     if (message.generation() >= slot->second.since_generation) AcceptRatings(batch, slot->second);
   } else if (message.has_ratings_request()) {
     SendRatings(batch, slot->second);
+    if (GetOwner(*placement_, segment) != context_.replica.local_node || !IsSoleSource()) return;
+    forwarding_.RecordOwnRequest(message.sender(), message.ratings_part());
+    for (auto& [other_segment, other] : slots_) ResumeRequests(other);
   }
+}
+
+// Whether two members are copying a segment that this worker owns.
+bool ReplicaHost::IsSoleSource() const {
+  return std::ranges::any_of(std::views::keys(slots_), [this](uint32_t segment) {
+    const auto& members = placement_->segments(static_cast<int>(segment)).members();
+    return members[0].node() == context_.replica.local_node &&
+           std::ranges::count(members, Member::COPYING, &Member::stage) > 1;
+  });
+}
+
+void ReplicaHost::ResumeRequests(Slot& slot) {
+  for (const PeerBatch& request : std::exchange(slot.early_requests, {}))
+    SendRatings(request, slot);
 }
 
 void ReplicaHost::SendRatings(const PeerBatch& request, Slot& slot) {
@@ -271,6 +289,10 @@ void ReplicaHost::SendRatings(const PeerBatch& request, Slot& slot) {
            FindSlot(segment, since_generation) != nullptr;
   };
   if (!is_awaited()) return;
+  if (GetOwner(*placement_, segment) != context_.replica.local_node && IsSoleSource() &&
+      !message.omits_ratings() && !forwarding_.TryForwardPart()) {
+    return slot.early_requests.push_back(request);
+  }
   const auto reply = std::make_shared<PeerBatch>();
   reply->message.set_ratings_reply(segment);
   if (message.omits_ratings()) {
@@ -336,8 +358,7 @@ void ReplicaHost::AcceptPart(const PeerBatch& reply, Slot& slot) {
 void ReplicaHost::FinishPart(uint32_t segment, uint32_t index, Slot& slot) {
   SegmentFetcher& fetcher = *slot.fetcher;
   fetcher.FinishPart(index);
-  for (const PeerBatch& request : std::exchange(slot.early_requests, {}))
-    SendRatings(request, slot);
+  ResumeRequests(slot);
   if (!fetcher.IsComplete()) return RequestParts(segment, fetcher);
   spdlog::debug("finished copying a segment");
   slot.data = std::make_shared<SegmentData>(SegmentData::Decode(fetcher.GetTarget()->GetBuffers()));

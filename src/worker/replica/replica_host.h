@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "net/network.h"
+#include "worker/replica/forwarding_throttle.h"
 #include "worker/replica/load_table.h"
 #include "worker/replica/replica.h"
 #include "worker/replica/segment_cache.h"
@@ -92,6 +93,8 @@ class ReplicaHost {
   void DisconnectFormerPeers();
   void ReceiveRepair(const PeerBatch& batch);
   void RequestParts(uint32_t segment, SegmentFetcher& fetcher);
+  bool IsSoleSource() const;
+  void ResumeRequests(Slot& slot);
   void SendRatings(const PeerBatch& request, Slot& slot);
   void AcceptRatings(const PeerBatch& reply, Slot& slot);
   void AcceptPart(const PeerBatch& reply, Slot& slot);
@@ -116,6 +119,7 @@ class ReplicaHost {
 
   ReplicaHostContext context_;
   LoadTable loads_;
+  ForwardingThrottle forwarding_;
   VisitRunner visits_;
   std::map<uint32_t, std::shared_ptr<SegmentData>> ingested_;  // By segment.
   std::shared_ptr<const Placement> placement_;

@@ -212,6 +212,11 @@ TEST(BlobStoreTest, ALongQueueOfWritesDelaysNoReadAndIsNoFault) {
   Digest last;
   for (int index = 0; index < 60; ++index) last = fixture.Write(std::to_string(index));
   EXPECT_EQ(fixture.Read(last).value_or(Buffer()).AsText(), "59");
+  BlobChunk chunk;
+  fixture.store->ReadChunk(last, 1, 5, [&](const auto& result) { chunk = result.value_or(chunk); });
+  fixture.simulator.RunFor(100ms);
+  EXPECT_EQ(chunk.content.AsText(), "9");
+  EXPECT_TRUE(chunk.IsLast());
   bool is_read = false;
   fixture.store->Read(stored, [&](const auto& content) { is_read = content.has_value(); });
   EXPECT_TRUE(fixture.simulator.RunUntil([&] { return is_read; }, 4s));
