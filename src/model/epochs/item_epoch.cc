@@ -53,7 +53,8 @@ class ColumnTrainer {
 
   // Threads decode the blocks of the first stripes, and then each train a range of the items on all
   // of them. Returns the number of stripes that it trained.
-  size_t TrainStripesInParallel(std::span<const VisitedStripe> stripes, Executor& executor) {
+  size_t TrainStripesInParallel(std::span<const VisitedStripe> stripes, size_t range_count,
+                                Executor& executor) {
     // A decoded rating takes up to 18 bytes.
     constexpr size_t kMaxDecodedRatings = 2 << 20;
     size_t count = 0;
@@ -64,8 +65,8 @@ class ColumnTrainer {
                    [&](size_t index) { ReadBlock(stripes[index], blocks[index]); });
     const auto count_ratings = [](const BlockRuns& block) { return block.GetRatingCount(); };
     for (const BlockRuns& block : blocks) rating_count_ += count_ratings(block);
-    const std::vector<ItemRange> ranges = PlanItemRanges(
-        *std::ranges::max_element(blocks, {}, count_ratings), executor.GetThreadCount());
+    const std::vector<ItemRange> ranges =
+        PlanItemRanges(*std::ranges::max_element(blocks, {}, count_ratings), range_count);
     std::vector<int64_t> errors(ranges.size());
     RunParallelFor(executor, ranges.size(), [&](size_t range) {
       int64_t error = 0;
@@ -108,19 +109,11 @@ class ColumnTrainer {
   uint64_t rating_count_ = 0;
 };
 
-// Returns a flag that is set once `executor` has had a free thread. It is never set for a visit
-// that is too small to share.
-std::shared_ptr<const std::atomic<bool>> WatchForFreeThread(uint32_t column,
-                                                            std::span<const VisitedStripe> stripes,
-                                                            Executor& executor) {
-  constexpr size_t kMinSharedRatings = 16384;
-  size_t rating_count = 0;
-  for (size_t index = 0; index < stripes.size() && rating_count < kMinSharedRatings; ++index)
-    rating_count += stripes[index].data->training.GetRatingCount(column);
-  auto flag = std::make_shared<std::atomic<bool>>(false);
-  if (executor.GetThreadCount() > 1 && rating_count >= kMinSharedRatings)
-    executor.Submit([flag] { *flag = true; });
-  return flag;
+// Returns among how many threads a visit may be divided whose blocks have `rating_count` ratings.
+// A smaller range of a block would spend most of its time on starting and on unused lanes.
+size_t CountItemRanges(uint64_t rating_count, const Executor& executor) {
+  constexpr size_t kMinRangeRatings = 1024;
+  return std::min<size_t>(rating_count / kMinRangeRatings, executor.GetThreadCount());
 }
 
 }  // namespace
@@ -170,15 +163,18 @@ Buffer ItemEpoch::PackColumn(const Buffer& item_rows, uint32_t part_count) const
 
 VisitResult ItemEpoch::RunVisit(uint32_t column, const Buffer& packed,
                                 std::span<const VisitedStripe> stripes, Executor& executor) const {
-  // Ranges cost more CPU time than whole blocks, so they are used only if a thread is free.
-  const auto has_free_thread = WatchForFreeThread(column, stripes, executor);
   const auto workspace = AcquireWorkspace();
   ColumnCodec::Column state = workspace->codec.Decode(packed, executor);
   ColumnTrainer trainer(plan_, is_refit_, column, state.rows.mutable_data(),
                         state.rows.size() / plan_.layout.row_bytes, workspace->blocks);
-  for (size_t index = 0; index < stripes.size();) {
+  if (!stripes.empty()) trainer.TrainStripe(stripes.front());
+  // Ranges cost more CPU time than whole blocks, so they are used only once a thread is free.
+  const size_t range_count = CountItemRanges(trainer.GetRatingCount(), executor);
+  const auto has_free_thread = std::make_shared<std::atomic<bool>>(false);
+  if (range_count > 1) executor.Submit([has_free_thread] { *has_free_thread = true; });
+  for (size_t index = 1; index < stripes.size();) {
     if (*has_free_thread) {
-      index += trainer.TrainStripesInParallel(stripes.subspan(index), executor);
+      index += trainer.TrainStripesInParallel(stripes.subspan(index), range_count, executor);
     } else {
       trainer.TrainStripe(stripes[index++]);
     }

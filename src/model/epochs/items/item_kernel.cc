@@ -20,8 +20,8 @@ HWY_BEFORE_NAMESPACE();
 namespace dsgd::HWY_NAMESPACE {
 namespace {
 
-// Sorts runs by size, so that the loops over their ratings are predictable, and short runs of one
-// size can share the lanes of a vector.
+// Sorts runs by size, so that the loops over their ratings are predictable, and short runs of
+// similar sizes share the lanes of a vector.
 template <uint32_t kPaddedRank, uint32_t kUserBits>
 class ItemRunSolver {
  public:
@@ -92,6 +92,7 @@ class ItemRunSolver {
     const auto copy_bucket = [&](size_t bucket, const auto& get_copied_count) HWY_ATTR {
       for (const uint16_t index : GetBucket(bucket)) {
         const size_t size = BlockRuns::GetSize(runs[index]);
+        sizes_[row - rows_] = static_cast<uint8_t>(size);
         *row++ = item_rows + runs[index].item * layout.row_bytes;
         std::memcpy(output, ratings + runs[index].first,
                     get_copied_count(size) * sizeof(BlockEntry));
@@ -138,18 +139,19 @@ class ItemRunSolver {
         rest -= size;
       }
     }
-    for (size_t size = kStepWindowSize; size > 0; --size) {
-      for (size_t rest = bucket_sizes_[bucket_offset + size]; rest > 0;) {
-        const size_t count = std::min<size_t>(rest, kLaneCount);
-        std::byte* const* const rows = rows_ + position.run;
-        if (size == 1) {
-          stepper.template StepShortRuns<1>(rows, count, size, take_ratings(count));
-        } else {
-          stepper.template StepShortRuns<0>(rows, count, size, take_ratings(count * size));
-        }
-        position.run += count;
-        rest -= count;
-      }
+    // Few runs have each of the larger sizes, so a vector's lanes have several sizes.
+    size_t end = position.run;
+    for (size_t size = kStepWindowSize; size > 0; --size)
+      end += bucket_sizes_[bucket_offset + size];
+    while (position.run < end) {
+      const size_t count = std::min<size_t>(end - position.run, kLaneCount);
+      std::byte* const* const rows = rows_ + position.run;
+      const uint8_t* const sizes = sizes_ + position.run;
+      const OrderedRatings ratings = take_ratings(0);
+      position.rating += *sizes == 1
+                             ? stepper.template StepShortRuns<true>(rows, sizes, count, ratings)
+                             : stepper.template StepShortRuns<false>(rows, sizes, count, ratings);
+      position.run += count;
     }
   }
 
@@ -161,6 +163,7 @@ class ItemRunSolver {
   std::array<size_t, kBucketCount> bucket_sizes_;
   // These are in the order of the steps.
   std::byte* rows_[kMaxRunCount + kLaneCount];
+  uint8_t sizes_[kMaxRunCount];  // Only those of short runs are valid.
   std::vector<BlockEntry> ordered_;
   std::vector<const int8_t*> users_;
   std::vector<float> values_;

@@ -54,12 +54,14 @@ class ItemStepper {
       PrefetchUser(users[index]);
   }
 
-  // Steps `count` <= kLaneCount items, one per lane, on `size` <= kStepWindowSize ratings each.
-  // kLaneCount more `rows` are readable. kSize is `size`, or 0.
-  template <size_t kSize>
-  HWY_NOINLINE void StepShortRuns(std::byte* const* rows, size_t count, size_t any_size,
-                                  OrderedRatings ratings) {
-    const size_t size = kSize == 0 ? any_size : kSize;
+  // Steps `count` <= kLaneCount items, one per lane. Their `sizes` descend from at most
+  // kStepWindowSize, which is 1 with kIsSingle. kLaneCount more `rows` are readable. Returns the
+  // sum of the sizes.
+  template <bool kIsSingle>
+  HWY_NOINLINE size_t StepShortRuns(std::byte* const* rows, const uint8_t* sizes, size_t count,
+                                    OrderedRatings ratings) {
+    const auto get_size = [sizes](size_t lane) -> size_t { return kIsSingle ? 1 : sizes[lane]; };
+    size_t position = 0;
     for (size_t lane = 0; lane < count; ++lane) {
       PrefetchItem(rows[count + lane]);
       const RowState& state = GetState(rows[lane]);
@@ -75,17 +77,20 @@ class ItemStepper {
       Groups factors;
       DSGD_FOR_EACH_GROUP factors[index] = LoadGroup(rows[lane] + first * sizeof(int16_t), index);
       items_.factor_magnitudes[lane] = SumMagnitudes(factors);
-      for (size_t offset = 0; offset < size; ++offset) {
-        windows_[offset].values[lane] = ratings.values[lane * size + offset];
-        ScoreUser(factors, first, ratings.users + lane * size + offset, lane, windows_[offset]);
+      for (size_t offset = 0, size = get_size(lane); offset < size; ++offset, ++position) {
+        Window& window = windows_[offset];
+        window.values[lane] = ratings.values[position];
+        window.lane_count = static_cast<uint32_t>(lane + 1);
+        ScoreUser(factors, first, ratings.users + position, lane, window);
       }
     }
-    ComputeShortCoefficients(size);
+    ComputeShortCoefficients(get_size(0));
+    position = 0;
     for (size_t lane = 0; lane < count; ++lane) {
       Groups sum;
       ClearGroups(sum);
-      for (size_t offset = 0; offset < size; ++offset)
-        AddUser(windows_[offset].coefficients[lane], ratings.users[lane * size + offset],
+      for (size_t offset = 0, size = get_size(lane); offset < size; ++offset, ++position)
+        AddUser(windows_[offset].coefficients[lane], ratings.users[position],
                 items_.first_factors[lane], sum);
       SetDirection(sum, lane);
     }
@@ -97,6 +102,7 @@ class ItemStepper {
       error += ToFixedPoint(std::min(kMaxStepError, items_.errors[lane]));
     }
     error_ = AddFixedPoint(error_, error);
+    return position;
   }
 
   // Takes one step on `size` ratings, one per lane.
@@ -157,6 +163,7 @@ class ItemStepper {
     float values[kLaneCount];
     float steps[kLaneCount];  // w r times the user's scale.
     Coefficient coefficients[kLaneCount];
+    uint32_t lane_count;  // Of short runs.
   };
 
   // The terms of a window.
@@ -320,7 +327,7 @@ class ItemStepper {
     for (size_t offset = 0; offset < size; ++offset) {
       Window& window = windows_[offset];
       const WindowTerms terms = ComputeResiduals(
-          [&](size_t lane) HWY_ATTR { return items_.quanta[lane]; }, kLaneCount, window);
+          [&](size_t lane) HWY_ATTR { return items_.quanta[lane]; }, window.lane_count, window);
       DSGD_FOR_EACH_STEP_LANE {
         items_.errors[lane] += terms.errors[lane];
         items_.squared_weights[lane] += terms.squared_weights[lane];
