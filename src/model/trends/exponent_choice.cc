@@ -90,6 +90,8 @@ int ChooseTrendExponent(std::span<const ExponentResult> results, std::span<const
     return results[index].new_item_ndcg > results[index].ndcg / 3;
   };
   constexpr double kNewItemBonus = 0.03;
+  // An exponent also amplifies the spikes of the held-out day, which no validation sees.
+  constexpr double kMinGain = 0.01;
   size_t best = 0;
   for (size_t index = 1; index < results.size(); ++index) {
     PairedSums sums;
@@ -97,7 +99,7 @@ int ChooseTrendExponent(std::span<const ExponentResult> results, std::span<const
       sums.AddUser(results[best].user_ndcgs[slot], results[index].user_ndcgs[slot]);
     if (recommends_new_items(index) && !recommends_new_items(best))
       sums.gain += kNewItemBonus * sums.reference;
-    if (sums.gain > sums.GetStandardError() &&
+    if (sums.gain > std::max(sums.GetStandardError(), kMinGain * sums.reference) &&
         !HarmsAnyGroup(results[0], results[index], users, uniform_user_count)) {
       best = index;
     }

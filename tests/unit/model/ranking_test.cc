@@ -277,6 +277,11 @@ TEST_F(ExponentChoiceTest, AcceptsNoLossForFewNewItems) {
   EXPECT_EQ(ChooseIndex(), 0);
 }
 
+TEST_F(ExponentChoiceTest, IgnoresASignificantGainUnderOnePercent) {
+  AddExponent(0.008, 0.008, 0);
+  EXPECT_EQ(ChooseIndex(), 0);
+}
+
 TEST_F(ExponentChoiceTest, IgnoresALossInOneOfManySmallGroups) {
   AddExponent(0.1, 0.1, 0);
   std::ranges::fill(std::span(results_.back().user_ndcgs).last(5), 0);
