@@ -20,7 +20,6 @@ constexpr double kMinUserCount = 30;  // The noise is itself too uncertain on fe
 constexpr double kMinKnownShareRatio = 0.4;
 // The threshold of unknown_rows if as large a share of the popular items has vanished.
 constexpr double kMaxRenamedShare = 0.05;
-constexpr double kMinRenamedItemCount = 20;  // More than the tracks of an album.
 // The version's metric as a share of that of a sampled holdout, unless the history has one.
 constexpr double kDefaultVersionShare = 0.9;
 // What a day of age costs a version's metric, besides the turnover of the items.
@@ -130,11 +129,18 @@ class HistoryChecker {
                          *slice.baseline.metric, "the job has");
   }
 
-  // Returns the share of the popular items that have vanished, beyond twice the history's largest.
-  static double ComputeExcessVanishedShare(const Slice& slice) {
+  // Returns the share of the popular items that have vanished beyond the history's largest, or 0 if
+  // noise explains it.
+  double ComputeExcessVanishedShare(const Slice& slice) const {
     if (!slice.job.vanished_item_share || !slice.baseline.vanished_item_share) return 0;
-    const double share = *slice.job.vanished_item_share - 2 * *slice.baseline.vanished_item_share;
-    return share * static_cast<double>(slice.popular_item_count) < kMinRenamedItemCount ? 0 : share;
+    const auto item_count = static_cast<double>(slice.popular_item_count);
+    // Twice the root of a Poisson count has a standard error of 1.
+    const double excess = 2 * (std::sqrt(item_count * *slice.job.vanished_item_share) -
+                               std::sqrt(item_count * *slice.baseline.vanished_item_share + 0.5));
+    // The largest share of a longer history already includes more of the noise.
+    const double noise =
+        1.6 * slice.noise_multiple / std::sqrt(static_cast<double>(gate_.history.size()));
+    return excess > noise ? *slice.job.vanished_item_share - *slice.baseline.vanished_item_share : 0;
   }
 
   // A release or a launch adds unknown pairs, and a holiday removes known ones. Only wrong ids turn

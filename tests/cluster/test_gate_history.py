@@ -14,12 +14,15 @@ HOLDOUTS = {"complete": "--validation-user-fraction=1", "sampled": "--validation
 
 
 class NightlyModel(GatedModel):
+    objective = "plays"
+
     def list_options(self, last_day, held_out_day_count=1, epoch_count=4):
         GROUPS.to_parquet(self.path.with_name("groups"), index=False)
         days = {"since": -9, "validation-after": 1 - held_out_day_count, "until": 1}
         return [
             *(f"--{name}={format_day(last_day + offset)}" for name, offset in days.items()),
-            *("--objective=plays", f"--epochs={epoch_count}", "--time-column=time", "--refit"),
+            *(f"--objective={self.objective}", f"--epochs={epoch_count}"),
+            *("--time-column=time", "--refit"),
             *("--user-groups", self.path.with_name("groups")),
             *("--max-regression=0.05", "--keep-versions=1"),
         ]
@@ -128,6 +131,38 @@ def test_a_few_renamed_items_of_one_market_are_refused(model):
     model.commit_nights(ROWS, [10])
     rows = replace_items((ROWS.user_id < 5000) & (DAYS == 11), rename_ids, 0.16)
     model.expect_refusal("unknown_rows:BR", rows, *model.list_options(11))
+
+
+def test_fewer_than_20_renamed_items_of_a_sampled_market_are_refused(model):
+    rows = ROWS.assign(item_id=ROWS.item_id.mask(IS_JP, 20_000 + ROWS.item_id % 80))
+    model.commit_nights(rows, [10], HOLDOUTS["sampled"])
+    is_renamed = IS_JP & (DAYS == 11) & (rows.item_id % 80 < 16)
+    rows = rows.assign(item_id=rows.item_id + 10**6 * is_renamed)
+    model.expect_refusal("unknown_rows:JP", rows, *model.list_options(11), HOLDOUTS["sampled"])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/gate/few-renamed-items.md"
+)
+@pytest.mark.parametrize("objective", ["ratings", "plays"])
+def test_a_few_renamed_items_of_ratings_or_a_small_sample_are_refused(model, objective):
+    if objective == "plays":
+        options, is_damaged = ["--validation-user-fraction=0.05"], IS_JP & (DAYS == 11)
+    else:
+        options, is_damaged = [], DAYS == 11
+    model.objective = objective
+    model.commit_nights(ROWS, [10], *options)
+    rows = replace_items(is_damaged, rename_ids, 0.12)
+    model.commit(rows, *model.list_options(11), *options, expected_exit_code=1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/gate/few-renamed-items.md"
+)
+def test_an_album_that_displaces_other_plays_commits(model):
+    model.commit_nights(ROWS, [10])
+    is_album = (DAYS == 11) & (ROWS.index % 10 < 4)
+    model.commit_nights(replace_items(is_album, lambda ids, _: 10**6 + ids % 10), [11])
 
 
 def test_removed_items_and_a_later_release_commit(model):

@@ -10,8 +10,8 @@ namespace {
 
 using proto::ingest::Totals;
 
-// A Poisson variable with this mean is 0 with a probability of 1.8%.
-constexpr double kMinExpectedPairCount = 4;
+// About a tenth of such items vanish by chance, but a higher value leaves a group too few of them.
+constexpr double kMinExpectedPairCount = 1.5;
 
 auto& GetHeldOutCounts(auto& summary, size_t slice) {
   return slice < summary.groups.size() ? summary.groups[slice].held_out : summary.held_out;
