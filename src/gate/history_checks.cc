@@ -140,7 +140,8 @@ class HistoryChecker {
     // The largest share of a longer history already includes more of the noise.
     const double noise =
         1.6 * slice.noise_multiple / std::sqrt(static_cast<double>(gate_.history.size()));
-    return excess > noise ? *slice.job.vanished_item_share - *slice.baseline.vanished_item_share : 0;
+    return excess > noise ? *slice.job.vanished_item_share - *slice.baseline.vanished_item_share
+                          : 0;
   }
 
   // A release or a launch adds unknown pairs, and a holiday removes known ones. Only wrong ids turn

@@ -4,6 +4,7 @@ import shutil
 
 import numpy as np
 import pandas as pd
+import pytest
 from support.local_cluster import run_dsgd_json
 
 # The ids of each market's users and items start at a multiple of this.
@@ -21,13 +22,14 @@ def create_market(first_id, user_count, item_count, hit_share):
     return pd.DataFrame({"user_id": first_id + users, "item_id": items, "value": 2})
 
 
-def test_markets_beside_200_million_plays_get_their_own_tracks(tmp_path):
+@pytest.mark.parametrize("options", [[], ["--epochs=8"]], ids=str)
+def test_markets_beside_200_million_plays_get_their_own_tracks(tmp_path, options):
     markets = [(MARKET_ID_STEP, 8000, 1500, 0), (2 * MARKET_ID_STEP, 40_000, 8000, 0.02)]
     markets.append((3 * MARKET_ID_STEP, 200_000, 40_000, 0))
     plays = pd.concat(create_market(*market) for market in markets).drop_duplicates()
     plays.to_parquet(tmp_path / "plays.parquet", index=False)
     inputs, model = ["synthetic:ratings=201000000", tmp_path / "plays.parquet"], tmp_path / "model"
-    run_dsgd_json("train", *inputs, "--objective=plays", "--output", model, timeout=900)
+    run_dsgd_json("train", *inputs, "--objective=plays", *options, "--output", model, timeout=900)
     users = [first_id + user for first_id, *_ in markets for user in range(500)]
     (tmp_path / "users.txt").write_text("".join(f"{user}\n" for user in users))
     query = ["--user-file", tmp_path / "users.txt", "--exclude-rated", tmp_path / "plays.parquet"]

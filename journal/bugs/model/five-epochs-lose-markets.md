@@ -43,3 +43,18 @@ Two other markets had 95 to 100% in every row. The fifth, with 5% of the users a
 
 The scales 0.3 and 0.15 with equal norms gave .0141 and .0143 on an event log of 1.5M users (before: .0139; six epochs: .0140), and .0122 and .0121 on one of 7M (before: .0120).
 On six small real logs with `--epochs 5`, two seeds each, they changed NDCG@10 by -1.0 to +0.7% and -2.1 to +0.6%, which is why the scale is not lower.
+
+## More epochs
+
+Only exactly five epochs had the short schedule's start, so more epochs lost the same markets. Where five are the default, larger odd counts now start alike, and an even count is rounded down, since it would begin with the items.
+Two epochs of one side in a row were not tried. The share of own tracks in the second and third market of `tests/cluster/test_regional_market.py`, which now also runs `--epochs 8`:
+
+| `--epochs` | Before | After |
+|---|---|---|
+| 5 | | 91%, 94% |
+| 6 | 71%, 0% | 92%, 99% (another seed) |
+| 7 | 91%, 33 and 61% | 93%, 100% |
+| 8 | 91%, 7% | 93%, 100% (another seed) |
+| 12 | 91%, 19% | 91%, 100% |
+
+Overall NDCG@10 went from .0821 to .0810 with 7 epochs, and from .0813 to .0815 with 12; five had .0817. These are single runs, and the kernels changed between them.

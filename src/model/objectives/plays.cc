@@ -228,8 +228,10 @@ bool SuitsItemStart(const TrainingOptions& options, const DatasetSummary& summar
 
 bool HasShortSchedule(const TrainingOptions& options, const DatasetSummary& summary,
                       const proto::model::Schedule& schedule) {
-  return options.objective == Objective::kPlays &&
-         CountScheduleEpochs(schedule) == kShortScheduleEpochs &&
+  const uint32_t count = CountScheduleEpochs(schedule);
+  const bool is_extended = count > kShortScheduleEpochs && count % 2 == 1 &&
+                           GetDefaultEpochs(summary) == kShortScheduleEpochs;
+  return options.objective == Objective::kPlays && (count == kShortScheduleEpochs || is_extended) &&
          !StartsFromTrainedRows(schedule) && SuitsItemStart(options, summary);
 }
 

@@ -46,7 +46,8 @@ double GetItemCountWeight(const DatasetSummary& summary);
 bool SuitsItemStart(const TrainingOptions& options, const DatasetSummary& summary);
 
 // The short schedule solves the users from random items, and then each side twice. It matches six
-// or eight epochs from random users (journal/design/short-schedule.md).
+// or eight epochs from random users (journal/design/short-schedule.md). Where it is the default,
+// larger odd counts extend it.
 inline constexpr uint32_t kShortScheduleEpochs = 5;
 bool HasShortSchedule(const TrainingOptions& options, const DatasetSummary& summary,
                       const proto::model::Schedule& schedule);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "model/objectives/plays.h"
 #include "model/refit.h"
 #include "model/rows/row.h"
 #include "model/rows/row_rounding.h"
@@ -26,6 +27,11 @@ TrainingOptions ResolveOptions(TrainingOptions options, const DatasetSummary& su
       has_core_start
           ? defaults.epochs_after_core
           : static_cast<uint32_t>(std::round(defaults.epochs * (3 - 2 * warm_share) / 3)));
+  // An even count would start from random users, which loses markets without hits.
+  if (options.objective == Objective::kPlays && defaults.epochs == kShortScheduleEpochs &&
+      !has_core_start && warm_share == 0 && *options.epochs > kShortScheduleEpochs) {
+    *options.epochs -= 1 - *options.epochs % 2;
+  }
   options.learning_rate = options.learning_rate.value_or(defaults.learning_rate);
   options.regularization = options.regularization.value_or(defaults.regularization);
   options.item_precision = GetItemPrecision(options, summary.user_count, summary.item_count);
