@@ -2,7 +2,7 @@
 
 **Problem.** A model ranks for its whole window, so it almost never recommends a new release. On MovieLens by time it loses to a chart of the last week.
 **Result.** Each item's vector is multiplied by a power of its trend; [the model's page](../../docs/model.md#trends) has the formula.
-**Later change.** The figures below predate [the saturation of hits](../bugs/model/regional-hit-degrades-markets.md) and [the present choice of the exponent](../bugs/model/no-new-releases.md). The real logs were not available to repeat them.
+**Later change.** The figures below predate [the limit of a hit's scale and the present choice of the exponent](../bugs/model/trend-regressions.md). The real logs were not available to repeat them.
 
 ## Results
 

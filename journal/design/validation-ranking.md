@@ -33,6 +33,15 @@ The price is a second pass, which sends the users' rows again. An item with an e
 - **Wrong guess: counters would scan less.** A column is scanned to its end before the next one starts, so the first columns see the low scores of pairs that later columns would have ended.
 - A ranking's passes no longer count diverged rows or sum the mean item, and the item product is computed once.
 
+## All exponents of a pair at once
+
+A counter for each pair and exponent made the choice slow with 17 exponents. A pair now has 8 scores and 8 counts, which are compared as vectors, so workers no longer sort candidates, and the coordinator sorts only pairs with a count under 20.
+CPU seconds of `train` beyond those with `--trend-exponent 0`, for 100,000 users and 300,000 items in 16 groups, alternating on a loaded machine:
+
+| 0.6.0, 5 exponents | 17 exponents | 8 exponents as vectors |
+|---|---|---|
+| 1.5, 2.6, 2.4 | 5.5, 4.1, 5.0 | 1.7, 0.4, 1.3 |
+
 ## Not done
 
 - Scanning the first tiles of all a worker's columns before the others.

@@ -326,3 +326,20 @@ def test_a_hit_of_the_held_out_day_is_scaled_like_other_releases(tmp_path):
     job = [*NIGHT, "--refit", "--trend-exponent=0.375"]
     scales = train_model(tmp_path / "log", tmp_path / "model", *job)[1].trend_scale
     assert scales[9000] >= scales.drop(9000).max() > 1.3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/model/trend-regressions.md"
+)
+def test_a_spike_on_the_held_out_day_costs_the_next_day_little(tmp_path):
+    rows = create_genre_log(3000, 1000, 150_000, LAST_DAY + 2)
+    is_spike = (rows.time == format_day(LAST_DAY)) & (rows.index % 2 == 0)
+    rows.item_id = rows.item_id.mask(is_spike, 900 + rows.index // 2 % 5 * 20 + rows.user_id % 20)
+    rows.to_parquet(tmp_path / "log")
+    next_day = ["--test", tmp_path / "log", *list_night_options(LAST_DAY + 1, LAST_DAY + 2)]
+    ndcgs = []
+    for exponent in (0, 0.75):
+        model = tmp_path / f"model{exponent}"
+        train_model(tmp_path / "log", model, *NIGHT, "--refit", f"--trend-exponent={exponent}")
+        ndcgs.append(run_dsgd_json("evaluate", model, *next_day)["ndcg_at_10"])
+    assert ndcgs[1] > 0.9 * ndcgs[0]

@@ -30,7 +30,34 @@ Presumably those markets have too few popular items among their ranked users. Th
 
 **Cost.** For plays with `--validation-after`: one hash table update per sampled pair and slice, and one more reduction if the job fetches no shards. It was not timed.
 
-**Still open.** Ratings, fewer than 20 popular items of a slice, logs in which half of them vanish anyway, and the first night after 0.6.0 keep the threshold of 0.2.
+## Significance instead of 20 items
+
+With 1.5M users and items, a group's 2,048 ranked users have only 24 to 55 such items, so 20 of them never vanished at any size. An item is now popular from 1.5 predicted pairs, and the excess over the history's largest share must exceed its Poisson noise.
+An emulation of 12 chains with a sampled holdout, as the share of nights on which renaming 20% counts. Healthy nights are refused only if over 5% of their pairs are newly unknown too.
+
+| Predicted pairs, rule | 1,400 ranked users | 900 | 200 | 100 | Healthy nights that count, in the worst slice |
+|---|---|---|---|---|---|
+| 4, twice the largest and 20 items | 76% | 26% | 0 | 0 | 0 |
+| 4, two standard errors over the largest | 100% | 97% | 14% | 0 | 1.4% |
+| **1.5, the same** | 100% | 99% | 48% | 2% | 0.3% |
+| 1, the same | 98% | 95% | 45% | 6% | 1.2% |
+| 1.5, two standard errors over the median | 100% | 100% | 84% | 21% | 3% |
+
+Four chains of 16,000 users on fresh seeds, with every damage replaced by two days of 20% renamed items in one market. These are the refused nights whose held-out rows had them:
+
+| Holdout | Largest market | Second | Smaller ones |
+|---|---|---|---|
+| Complete | 2 of 2 | 2 of 2 | 2 of 2 |
+| Sampled | 4 of 4 | 2 of 4 | 1 of 8 |
+
+No night after a repair was refused, of 12, and 1 of 67 healthy ones, by the unchanged threshold of 0.2.
+
+**Still open**, with expected failures in `test_gate_history.py`:
+
+- Ratings, whose sample has no training pairs, and slices with at most a few hundred ranked users keep the threshold of 0.2. So do logs in which most popular items vanish anyway, and the first night after 0.6.0.
+- An album that displaces 20% of the plays is refused. Excusing unknown pairs that a few items hold would also pass a feed that logs one placeholder id (not built).
+- The night after a long hit fails `metric_drop`. Expecting less when the chart's recall falls would pass a quarter of exchanged ids, which lower that too (calculated).
+
 Removing over 5% of the popular items on the day of a large release is refused until a job is promoted.
 
-**Tests.** `test_gate_history.py`: `test_a_few_renamed_items_are_refused`, `test_a_few_renamed_items_of_one_market_are_refused`, `test_removed_items_and_a_later_release_commit`.
+**Tests.** `test_gate_history.py`: `test_a_few_renamed_items_are_refused`, `test_a_few_renamed_items_of_one_market_are_refused`, `test_fewer_than_20_renamed_items_of_a_sampled_market_are_refused`, `test_removed_items_and_a_later_release_commit`.

@@ -5,6 +5,8 @@
 **Cause.** All items of one age have about the same trend, so they enter the lists together, once their scale exceeds the ratio of an old hit's score to a release's. That ratio depends on the catalog, and not on the number of users.
 The useful range of exponents is narrow, and the five that were tried missed it: it is 0.11 to 0.29 at 1.5M users and 225,000 items, and above 0.75 with 5M users and 30M items, which reproduces the large run. Within that range the overall gain is about 1%, which the choice took for noise.
 
+**Later change.** [Eight exponents and a simpler choice](trend-regressions.md) have replaced this fix. [The last section](#what-a-perfect-ranking-recommends) has their results.
+
 **Fix.** The job validates 17 exponents in the same scan. It takes the lowest at which new items have half the overall NDCG@10, among those that lose under 1% overall and 10% in each group, or else the highest of those. It goes higher only for a gain of two standard errors.
 If new items stay under a tenth of the overall NDCG@10, it starts from 0. Without that rule, [a catalog of 3.6M items](../../measurements/fixes-on-machines.md) cost the worst market up to 7% and recommended no new item.
 It exceeds 1 only for such a gain. With 20,000 users, new items had just under half at 1, and noise then admitted 1.5, which lost 8 and 14% on the next day (two seeds); 1 gained 2% and lost 2%.
@@ -28,11 +30,10 @@ The committed model on the next day, with 100 draws of that day for each of 8,00
 
 Only the last log was used for tuning. The table precedes the rule of a tenth, which is meant for cases like its last row.
 
-## Still open: catalogs with more items than users
+## Catalogs with more items than users
 
 The goal was a quarter of the overall NDCG@10 for new items, at a loss of 2% overall and 10% in any market. With 5M users and 30M items, a quarter costs about 20% overall with every scale that was tried.
 The generator spreads a fixed share of the plays over more releases as the catalog grows. At 60M items, a genre's best release is by calculation about 1/15 as likely as its best old track, so a correct ranking has none in the top 10.
-`test_new_releases_of_a_very_large_catalog_are_recommended` is an expected failure.
 
 Small markets have flat scores, so new items fill their lists first. With 1.5M users and items, two markets had 88% and 100% new items when the largest had none. Their samples of about 1,000 users cannot show a loss of 30%, and a sampled holdout favors new items, whose vectors have learned the validated day.
 So an exponent must now prove that a group loses little. With one standard error, a market of that log still lost 37%; with two, ordinary logs stopped at new items of 0.08. Without `--user-groups`, only the overall limit protects such markets.
@@ -44,3 +45,20 @@ So an exponent must now prove that a group loses little. With one standard error
 | Saturation by the item's highest score among 8,000 users, 300 of each small market | With 1.5M users and items: new items 0.78, worst market 0.98, and an exponent near 1 at every size. Those users were also the evaluated ones |
 | The same among 2,048 other, uniformly drawn users | New items 0.35, worst market 0.68. The ranking's whole sample may do better, but the committing pass lacks its rows |
 | Limiting the share of users whose list is mostly replaced | It does not tell harmful exponents from harmless ones |
+
+## What a perfect ranking recommends
+
+`bench/experiments/release_oracle.py` ranks by the generator's own probabilities. The job's figures are validated ones with 16 markets, over three seeds or one, and with the exponent .1875 in place of .4375.
+
+| Items | New entries in the perfect top 10 | What they add to its DCG | The job: users, and new items' NDCG@10 over the overall one |
+|---|---|---|---|
+| 67,000 | 8.5% | 1.4% | 500,000 in 100 markets: 1.1 to 2.2 |
+| 200,000 | 5.2% | 1.0% | 1.5M: 0.85 to 1.9 |
+| 667,000 | 2.5% | 0.3% | 3M, with 400,000 items: 0.54 |
+| 1.5M | 3.6% | 0.12% | 1.5M: 0 |
+| 3.6M | 2.6% | 0.09% | 300,000, with 3M items: 0 |
+| 60M | 0.2% | 0.01% | Not run |
+
+So from about a million items, this log's releases are worth a thousandth of the metric, and no exponent finds them without harming small markets. Releases that are worth recommending are found at that size:
+on another generator's log of 300,000 users and 1M items with log-normal popularity, the emulated choice gained 40% on the next day, and every market gained.
+`test_the_popular_releases_of_a_large_catalog_are_recommended` (876,000 items, a gain of 43%) replaces an expected failure that asked for releases among 5M items of the generated log. With 20% instead of 50% of its plays on releases, that job recommends none.

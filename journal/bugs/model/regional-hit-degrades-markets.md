@@ -4,6 +4,8 @@
 
 **Cause.** A hit got the same trend as a rare release of its age, although its scores were already high, so even its scores for other tastes reached the top. The exponent was chosen on the mean of all users, and the gate saw groups only without trends.
 
+**Later change.** [A limit of the scale and another test of the groups](trend-regressions.md) have replaced the first two parts.
+
 **Fix.**
 - The trend saturates with the item's pair count. That also bounds a hit of the held-out day, which no validation sees.
 - An exponent is rejected unless each group, and all users outside each group, lose under 10% with 1.5 standard errors added. The second rule covers markets that are too small to judge alone.

@@ -1,16 +1,49 @@
-# The new trend and its exponent lose against 0.6.0 on some logs
+# The new trend and its exponent lost against 0.6.0 on some logs
 
-**Open.** Found by a tester after [the fix for new releases](no-new-releases.md), on generated logs with five markets and daily releases, with `--refit`.
-The figures are the next day's NDCG@10 over that of 0.6.0, for two seeds.
+**Found by** a tester after [the fix for new releases](no-new-releases.md), on generated logs with `--refit`. `bench/trend_scenarios.py` rebuilds the cases.
 
-| Log | Ratio | Control | Likely cause, not confirmed |
+| Log | The tester's ratio to 0.6.0 | Cause | Fix |
 |---|---|---|---|
-| 50,000 users in 100 groups | 0.90, 0.91 | 0.99 without `--user-groups` | Each group must prove a small loss, and noise rejects an exponent in one of many |
-| One item takes 5% of the plays from the held-out day on | 0.75, 0.79; 0.91 with 170,000 users | 0.99, 1.00 without it | A hit's trend saturates. If the hit ends after a day, the ratio is 1.12 |
-| 30 items take 20% of one market's plays on the held-out day only | 0.67, 0.78 in that market; none with 170,000 users | 1.00, 0.99 without them | The held-out day's part of the committed trend is not validated |
-| 1,000 users, the worst 2 of 18 seeds | 0.85, 0.87 | 1.04, 1.03 with the exponent 0.75 | A higher exponent needs a gain of two standard errors |
+| 50,000 users in 100 groups | 0.90 | Each group had to prove a small loss | A group rejects an exponent only for a loss beyond the noise of that many groups. Small markets lose together, so each is also tested with all smaller ones |
+| One item takes 5% of the plays from the held-out day on | 0.75 to 0.91 | Its trend saturated near 1 | The trend is that of 0.6.0 again, and only the scale is limited, to about 3.5 for a hit |
+| 30 items take 20% of one market's plays on the held-out day only | 0.67 to 0.78 there | Saturation needed higher exponents, which amplify that day | The same, and a higher exponent must gain 1% |
+| 1,000 users, worst seeds | 0.85 | A higher exponent needed two standard errors | One, as in 0.6.0 |
 
-On `synthetic:` logs of 50,000 and 100,000 users, 100 groups lowered the validated NDCG@10 by 1, 5, 21 and 25% against the same job without groups.
-No loss was found without releases, with holdouts of 3 and 7 days, weekends, holidays or a market's launch (mostly one seed each).
+**Tests.** `test_many_small_groups_cost_no_quality` and `test_a_hit_of_the_held_out_day_is_scaled_like_other_releases` in `tests/cluster/test_trends.py`; `ExponentChoiceTest`, `TrendTest`.
 
-**Test.** `test_many_small_groups_cost_no_quality` in `tests/cluster/test_trends.py` is an expected failure for the first row. The others have none.
+## Results
+
+The next day's NDCG@10, with 50,000 users in six markets and three seeds that nothing was tuned on.
+
+| Scenario | Over 0.6.0 | Single markets | Over the exponent 0 | Its worst market |
+|---|---|---|---|---|
+| `groups`: 100 random ones | 1.00 | 0.99 to 1.01 | 1.02 | 0.99 |
+| `hit` | 0.97 | 0.94 to 0.98 | 3.0 to 3.1 | 2.5 |
+| `short-hit`: it ends after a day | 1.01 | 1.00 to 1.03 | 0.86 | 0.83 |
+| `spike` in one market | 1.00 | 0.99 to 1.00 | 0.90 | **0.48** |
+| `rise`: the spike lasts | 1.00 | 0.99 to 1.00 | 1.2 | 0.93 |
+| `album` in the largest market, from the held-out day | 1.00 | 0.99 to 1.00 | 3.2 to 3.3 | 0.96 |
+| `earlier-album` | 0.98 to 1.00 | 0.98 to 1.02 | 2.0 | 0.95 |
+| `plain` with 1,000 users, 18 seeds | 0.92 to 1.05, mean 1.00 | | | |
+
+## Options
+
+An emulation on the committed factors of one log, as NDCG@10 over the exponent 0. The album's figure is that of the worst other market.
+
+| Scale | Hit, at .375 | Album at .5 | At .75 |
+|---|---|---|---|
+| 0.6.0 | 3.20 | 0.81 | 0.38 |
+| Saturated trend, at .5, .625 and 1 | 1.17 | 0.98 | 0.88 |
+| Limit 2 (1 + h / n) | 2.50 | 1.01 | 0.89 |
+| 2.75 | 2.99 | 1.00 | 0.86 |
+| **3.25** | 3.13 | 0.98 | 0.84 |
+| 3.5 | 3.16 | 0.93 | 0.83 |
+
+- Without the 1%, the job went from .375 to .4375, and the spike's market had 0.62 and 0.73 of 0.6.0's.
+- Tolerating a loss of 1% and a standard error for new items cost 5 to 9% in 4 of 12 logs of 1,000 users. A bonus of 3% against the standard error does not.
+- With 1.5M users and items, the exponent .5 cost single small markets about 30%, with standard errors of 15%. It was rejected in three of three logs.
+
+## Still open: a spike on the held-out day
+
+`spike` and `rise` are the same log up to the job's end, so a job can only choose which of them to lose. It chooses as 0.6.0 does, and a night at a higher exponent than 0.6.0's loses more.
+Ignoring that day for older items would turn the 0.90 into about 1, and the 1.2 too (not built). `test_a_spike_on_the_held_out_day_costs_the_next_day_little` is an expected failure.
