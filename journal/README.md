@@ -12,7 +12,7 @@ The record of why dsgd is as it is: each decision with its options, numbers, fai
 | Area | Start with | Bugs |
 |---|---|---|
 | Input | [Input checks](design/input-design.md), [files](design/input-files.md), [ingest](design/ingest-design.md), [its rounds](design/ingest-rounds.md), [its bytes](design/ingest-bytes.md), [the cache of days](design/partition-cache.md) | [input](bugs/input) |
-| Model | [The model](design/model-design.md), [the optimizer for plays](design/plays-optimizer.md), the kernels for [users](design/plays-kernel.md) (with [sketches and samples](design/user-epoch-bytes.md)) and [items](design/item-kernel.md), [one training per night](design/single-training.md), [the short schedule](design/short-schedule.md), [trends](design/item-trends.md), [the validation's ranking](design/validation-ranking.md), [warm nights](design/warm-nights.md) | [model](bugs/model) |
+| Model | [The model](design/model-design.md), [the optimizer for plays](design/plays-optimizer.md), the kernels for [users](design/plays-kernel.md) (with [sketches and samples](design/user-epoch-bytes.md)) and [items](design/item-kernel.md) (with [their tail](design/item-tail.md)), [one training per night](design/single-training.md), [the short schedule](design/short-schedule.md), [trends](design/item-trends.md), [the validation's ranking](design/validation-ranking.md), [warm nights](design/warm-nights.md) | [model](bugs/model) |
 | Training on a cluster | [The ring](design/ring-design.md), [waves](design/waves.md), [visits](design/visits.md) and [their parts](design/visit-parts.md), [fault tolerance](design/fault-tolerance-design.md), [late replicas](design/late-replicas.md), [the cost of failures](design/late-repairs.md), [racks](design/failure-domains.md), [simulation](design/simulation.md) | [training](bugs/training), [memory](bugs/memory) |
 | Storage | [Storage](design/storage-design.md), [a night's disk](design/night-disk.md), [segment copies](design/segment-copies.md), [handover](design/handover.md), [publishing](design/publishing.md), [restoration](design/version-restoration.md) | [storage](bugs/storage), [publishing](bugs/publishing) |
 | Metadata | [etcd, leadership and recovery](design/metadata-design.md), [creation and backup](design/catalog-lifecycle.md), [priorities](design/priorities.md) | [metadata](bugs/metadata) |

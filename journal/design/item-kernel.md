@@ -9,12 +9,12 @@ so their size matters most. The code is in `src/model/epochs/items/`.
 | Decision | Reason | Rejected |
 |---|---|---|
 | Both sides are whitened by the penalties of an item with one play | Every dimension then needs the same precision, in 8-bit users and in rounded items | Unwhitened high bytes need no parameters, but leave weak dimensions 3 or 4 bits (estimated) |
-| A stripe's users become planes of high and low bytes in place, with a header in 16 low bits | Two aligned lines per pair, and no extra memory | An 8-bit copy adds 3.8 GB per worker. A plane of scales adds a third line |
+| A stripe's users become planes of high and low bytes in place, with a header in 16 low bits | One or two aligned lines per pair, and no extra memory | An 8-bit copy adds 3.8 GB per worker. A plane of scales adds a third line |
 | The users stay planes until a later pass needs them | Visits may read them after their stripe has finished. A user epoch at the rate 1 restores only their states | Restoring them in `FinishStripe` needs a barrier over all columns |
 | An item's plays in a block are one step, with an exact line search on the dual | It needs one dot product per run in place of a gain per pair, and cannot overshoot. For one play it is the old step | Mini-batches with a bound on each gain overshoot if their users are alike |
-| Runs are sorted by size, and 16 short runs share the lanes of a vector | No branch depends on a run's end, and no sum on its neighbours, so item ranges change no bit | Segmented sums over windows that span items |
+| Runs are sorted by size, and 16 short runs of similar sizes share the lanes of a vector | No branch depends on a run's end, and no sum on its neighbours, so item ranges change no bit | Segmented sums over windows that span items |
 | Blocks are trained one at a time on the decoded column | An item is rounded after each block anyway, and the page walks stay within one stripe | Merging a visit's blocks by item (not built) |
-| Item ranges are used only once the executor has run a probe task | They cost 1.4 to 2.4 times the CPU time on a busy machine, which `dsgd train` would pay for nothing | |
+| Item ranges get only the threads that no visit uses, and at least 400 pairs of a block | They cost 1.4 to 2.4 times the CPU time | A probe task for a free thread ([below](#visits-of-070)) |
 | A hit's run is not divided | It bounds a visit's speedup at the inverse of its share of the time. A run of 2,000 plays is too short for a barrier | The old chunks of 512 |
 
 ## Time
@@ -84,3 +84,24 @@ NDCG@20 over that of 0.5.0. In parentheses, the same among only the rarest items
 
 On `synthetic:users=100000,days=28` (compact, d = 256, twice the spacing in all item epochs but the last, two seeds), NDCG@10 on the last day is 1.006 of 0.5.0's, and 1.001 to 1.028 in the ten largest markets.
 On 100M generated plays with 8 epochs from random rows at d = 512, the variant has .0887 against .0889.
+
+[The tail of the items](item-tail.md) has the later changes to these bytes.
+
+## Visits of 0.7.0
+
+**Problem.** On machines an item epoch cost 140 to 150 ns per pair, and the benchmark 36 to 47. The benchmark had whole columns, one thread and AVX-512. With fifths of a column and 96 stripes it took 60 to 66 ns,
+and 78 to 82 with AVX2. The users' planes add 11 to 13 ns, or 24 with AVX2. Figures are CPU ns per pair on a Zen 5 at a load average of 50 to 90, where runs differ by 20% and more; each is one pair of runs unless it is a range.
+
+| Change | Evidence | Gain |
+|---|---|---|
+| No probe task. It ran as soon as any visit ended, so nearly every visit was divided by 8, into calls of about 100 pairs | On 32 machines, the kernel's set-up and `GetRuns` took 15 to 18 of 58 core-seconds | On 4 threads, 65 to 85 became 61 to 63 |
+| Compact epochs read users with 4 bits, in one cache line | With 48 stripes: 32 ns, with one line 24, and with all users in the cache 23 | 66 to 39; AVX2 78 to 56 |
+| A table of bytes finds the ones of the unary stream | AVX2 has no compress of 16-bit lanes | AVX2: 12 ns to 4 for decoding |
+| A vector's lanes have runs of several sizes | A part of a block has a few runs of each size | 51 to 62 became 45 to 56 |
+| The encoder has no branch on a width, and skips groups of zeros | | Under 1 ns; the guess was 3 |
+| The home's start and end of an item are vectorized | 1.4 core-seconds per worker | Not measured by itself |
+
+Users with 4 bits have a rounding error of about 3% of their squared norm (calculated), which averages out like the noise of their tastes. NDCG@10 was 0.996 of that with 8 bits, in one run. Their restored rows have 11 bits instead of 15.
+
+**What stands between this and 12 ns.** A run of one play takes about 200 vector instructions with AVX2, a fifth of them for the dither. Page walks are 40% of the long runs. The change of basis is at the roofline of 16-bit products on a shared core.
+Not built: 8-bit products would halve it, but the planes must then keep the unrotated user. An item of the tail is a nearly linear sum, so a step without a score would save 40% of its instructions, but would overshoot for a tight cluster of users.

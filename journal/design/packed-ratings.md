@@ -84,3 +84,9 @@ A block now stores the gaps between keys, and the value codes, in groups of 16 w
 
 On a busy Ice Lake machine, decoding took 1.0 to 1.8 ns per rating instead of 0.7 to 1.2, and packing 11 to 18 instead of 9. The guess had been 18% fewer bytes.
 The real data sets above were not measured again. Rice codes would save a further 0.75 bits (calculated), and keep the bitmap.
+
+## Logarithmic values of plays
+
+A decayed play is a weight, so only its relative error matters. Its multiple of the spacing now has three significant bits: 10 levels in place of 60 at a half-life of 14 days, as a table that the format already had.
+That saves about 2.6 of 23 bits per pair (calculated). NDCG@10 on an event log of 100,000 users was 1.002 and 1.001 of the linear grid's at half-lives of 14 days and 1 day, one run each.
+A coarser linear grid would save nearly as much, but also raises the least weight of an old play.

@@ -1,7 +1,6 @@
 #include "model/epochs/item_epoch.h"
 
 #include <algorithm>
-#include <atomic>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -109,13 +108,6 @@ class ColumnTrainer {
   uint64_t rating_count_ = 0;
 };
 
-// Returns among how many threads a visit may be divided whose blocks have `rating_count` ratings.
-// A smaller range of a block would spend most of its time on starting and on unused lanes.
-size_t CountItemRanges(uint64_t rating_count, const Executor& executor) {
-  constexpr size_t kMinRangeRatings = 1024;
-  return std::min<size_t>(rating_count / kMinRangeRatings, executor.GetThreadCount());
-}
-
 }  // namespace
 
 struct ItemEpoch::Workspace {
@@ -135,7 +127,9 @@ std::shared_ptr<ItemEpoch::Workspace> ItemEpoch::AcquireWorkspace() const {
     free_workspaces_.pop_back();
   }
   if (!workspace) workspace = std::make_unique<Workspace>(Workspace{ColumnCodec(plan_.layout)});
+  ++used_workspace_count_;
   return {workspace.release(), [this](Workspace* released) {
+            --used_workspace_count_;
             const std::lock_guard lock(mutex_);
             free_workspaces_.emplace_back(released);
           }};
@@ -168,12 +162,14 @@ VisitResult ItemEpoch::RunVisit(uint32_t column, const Buffer& packed,
   ColumnTrainer trainer(plan_, is_refit_, column, state.rows.mutable_data(),
                         state.rows.size() / plan_.layout.row_bytes, workspace->blocks);
   if (!stripes.empty()) trainer.TrainStripe(stripes.front());
-  // Ranges cost more CPU time than whole blocks, so they are used only once a thread is free.
-  const size_t range_count = CountItemRanges(trainer.GetRatingCount(), executor);
-  const auto has_free_thread = std::make_shared<std::atomic<bool>>(false);
-  if (range_count > 1) executor.Submit([has_free_thread] { *has_free_thread = true; });
+  // Ranges cost more CPU time than whole blocks, so they get only threads that no visit needs. Each
+  // call of the kernel costs as much as 100 ratings.
+  constexpr size_t kMinRangeRatings = 400;
+  const size_t max_range_count = trainer.GetRatingCount() / kMinRangeRatings;
   for (size_t index = 1; index < stripes.size();) {
-    if (*has_free_thread) {
+    const size_t range_count =
+        std::min(max_range_count, executor.GetThreadCount() / used_workspace_count_);
+    if (range_count > 1) {
       index += trainer.TrainStripesInParallel(stripes.subspan(index), range_count, executor);
     } else {
       trainer.TrainStripe(stripes[index++]);

@@ -3,6 +3,7 @@
 // end, or on the threads.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -74,6 +75,7 @@ class ItemEpoch {
   const bool is_refit_;
   mutable std::mutex mutex_;
   mutable std::vector<std::unique_ptr<Workspace>> free_workspaces_;
+  mutable std::atomic<size_t> used_workspace_count_ = 0;
 };
 
 }  // namespace dsgd

@@ -23,7 +23,7 @@
 namespace dsgd {
 namespace {
 
-// Runs each task at once, so a visit always finds a free thread and divides its items.
+// Runs each task at once. A visit divides its items among the threads that it claims to have.
 class ImmediateExecutor final : public Executor {
  public:
   void Submit(std::function<void()> task) override { task(); }
