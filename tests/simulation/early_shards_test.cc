@@ -4,6 +4,7 @@
 #include <set>
 
 #include "blob/blob_names.h"
+#include "coordinator/run/run_state.h"
 #include "simulation/script.h"
 
 namespace dsgd {
@@ -42,7 +43,7 @@ void SetMetaTaskDelay(const Script& script, Duration max_delay) {
 // Returns once the owner of segment 2 has a blob of the second job, before the final pass.
 void WaitForEarlyShard(const Script& script) {
   const RunState& state = script.history.state;
-  script.WaitUntil([&] { return script.history.jobs.size() == 2 && state.epochs_committed() == 3; },
+  script.WaitUntil([&] { return script.history.jobs.size() == 2 && CountEndedEpochs(state) == 3; },
                    "the last epoch of the second job");
   const std::string owner = script.ListMembers(2).front();
   const size_t blob_count = ListBlobs(script, owner).size();
@@ -75,7 +76,7 @@ TEST(EarlyShards, BypassAStalledDiskBeforeTheCommit) {
       [](Script& script) {
         const RunState& state = script.history.state;
         script.WaitUntil(
-            [&] { return script.history.jobs.size() == 2 && state.epochs_committed() == 3; },
+            [&] { return script.history.jobs.size() == 2 && CountEndedEpochs(state) == 3; },
             "the last epoch of the second job");
         script.faults.StallDiskFor(script.ListMembers(2).front(), 200s);
         const auto count_sent_bytes = [&] {

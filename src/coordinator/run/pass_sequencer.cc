@@ -35,11 +35,6 @@ std::string EncodeProgress(const TrainingOptions& options, const PassSpec& pass)
   return Json(DescribeProgress(options, pass)).dump();
 }
 
-uint32_t CountUncommittedEpochs(const RunState& state) {
-  return std::ranges::count_if(state.uncommitted_passes(),
-                               [](const auto& pass) { return pass.record().epoch() > 0; });
-}
-
 uint32_t CountFewestActiveReplicas(const Placement& placement) {
   ptrdiff_t count = UINT32_MAX;
   for (int segment = 0; segment < placement.segments_size(); ++segment)
@@ -173,7 +168,8 @@ bool PassSequencer::MayEndEarly(const RunState& state, const LagPermission& perm
 // so every worker must have received the current one.
 bool PassSequencer::MayStartEarly(const RunState& state, const LagPermission& permission,
                                   const PassSpec& next) const {
-  const bool follows_user_epoch = pass_->spec.solved_side || CountUncommittedEpochs(state) > 0;
+  const bool follows_user_epoch =
+      pass_->spec.solved_side || CountEndedEpochs(state) > state.epochs_committed();
   const auto holds_pass = [&](uint32_t node) {
     const auto entry = worker_passes_.find(GetNode(state.placement(), node).name());
     return entry != worker_passes_.end() && entry->second >= pass_->spec.index;
@@ -280,9 +276,8 @@ void PassSequencer::SetPass(const RunState& state, PassRelease pass, TimePoint n
 }
 
 uint32_t PassSequencer::CountUncommittedSubEpochs(const RunState& state) const {
-  const uint32_t ended_count = CountUncommittedEpochs(state);
-  const bool is_training =
-      pass_ && pass_->spec.trained_epoch > state.epochs_committed() + ended_count;
+  const uint32_t ended_count = CountEndedEpochs(state) - state.epochs_committed();
+  const bool is_training = pass_ && pass_->spec.trained_epoch > CountEndedEpochs(state);
   return (ended_count > 0 ? ended_count * ParseSummary(state).grid_size : 0) +
          (is_training ? finished_sub_epochs_ : 0);
 }

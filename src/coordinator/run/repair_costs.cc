@@ -77,7 +77,7 @@ Duration ComputeSilenceTimeout(const JobRunSpec& spec, const RunState& state,
 
 // The current epoch counts in full, and so do the passes after the last one.
 double RepairSchedule::EstimateRemainingSeconds(const RunState& state, Instant now) {
-  const uint32_t epoch_count = state.epochs_committed();
+  const uint32_t epoch_count = CountEndedEpochs(state);
   if (GetPhase(state) == RunPhase::kTraining) {
     const double seconds = static_cast<double>(GetRetainedTrainingMs(state, now.unix_ms)) / 1e3;
     if (std::exchange(epoch_count_, epoch_count) < epoch_count)

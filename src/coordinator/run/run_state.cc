@@ -76,6 +76,13 @@ bool HasTrained(const RunState& state) {
   return !IsBeforeTraining(state) || state.elapsed_ms().contains(RunState::TRAIN);
 }
 
+uint32_t CountEndedEpochs(const RunState& state) {
+  uint32_t count = state.epochs_committed();
+  for (const auto& pass : state.uncommitted_passes())
+    count = std::max(count, pass.record().epoch());
+  return count;
+}
+
 DatasetSummary ParseSummary(const RunState& state) {
   if (state.summary_json().empty()) return {};
   return ParseJsonText(state.summary_json()).get<DatasetSummary>();

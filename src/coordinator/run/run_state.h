@@ -155,6 +155,8 @@ bool HasTrained(const RunState& state);
 inline uint32_t GetFirstUncommittedPass(const RunState& state) {
   return state.next_pass() - state.uncommitted_passes_size();
 }
+// Counts the committed epochs, and one that only late replicas are still training.
+uint32_t CountEndedEpochs(const RunState& state);
 
 // Returns an empty summary before the first ingest has ended.
 DatasetSummary ParseSummary(const RunState& state);
