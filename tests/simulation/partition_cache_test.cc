@@ -23,6 +23,7 @@ class CachedNightTest : public JobSequenceTest {
     request.model = model;
     request.input.time_column = "day";
     request.options.objective = Objective::kPlays;
+    if (keeps_one_version) request.keep_versions = 1;
     return SubmitJob(request);
   }
 
@@ -49,6 +50,7 @@ class CachedNightTest : public JobSequenceTest {
     return count;
   }
 
+  bool keeps_one_version = false;
   Json status;
 };
 
@@ -141,6 +143,23 @@ TEST_F(CachedNightTest, ADiskThatIsLostDuringANightCostsNoCachedDay) {
     if (night % 2 != 0) cluster->StartProcess(name);
     simulator.RunFor(10s);
   }
+}
+
+using KnownIssueCacheTest = CachedNightTest;
+
+// The new snapshot has no copy yet, and the previous one's is deleted with its version.
+TEST_F(KnownIssueCacheTest, ADiskThatIsLostInTrainingOfTheOnlyVersionCostsTheNextNight) {
+  keeps_one_version = true;
+  StartCluster(6);
+  FinishNight(SubmitNight(1));
+  const std::string job_id = SubmitNight(2);
+  bool is_training = false;
+  cluster->on_progress = [&](const std::string&, const ProgressEvent&) { is_training = true; };
+  ASSERT_TRUE(simulator.RunUntil([&] { return is_training; }, 10s));
+  ReplaceDisk("worker-1");
+  cluster->on_progress = [](const std::string&, const ProgressEvent&) {};
+  ASSERT_EQ(FinishNight(job_id), 4);
+  EXPECT_EQ(FinishNight(SubmitNight(3)), 0);
 }
 
 }  // namespace

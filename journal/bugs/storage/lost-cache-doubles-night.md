@@ -17,6 +17,20 @@ every 2 s, and one that lacks a snapshot copies it, one part at a time. So a wor
 | The coordinator orders the copies, as for suspended jobs | It would need an inventory of snapshots and of free space, and the slot of each |
 | Parity over k snapshots | A k-th of the space, but a restoration reads k snapshots over one link |
 
-**Limits.** Jobs that follow each other at once make no copies. A disk needs twice the space of both snapshots beside its versions.
+**Measurements.** Four workers of one thread on three CPUs of a machine with a load average of 60 to 100, with 26 generated days at rank 16 and one epoch. Ingest is over 60% of such a night, against 32% at full size.
+The builds alternated, and the later one has other changes too. A worker is killed in ingest and its disk is erased. Every night with a fault reused 0 days before, and 25 after.
+
+| Seconds of the job | 100,000 users, before | After | 500,000 users, before | After |
+|---|---|---|---|---|
+| A clean night | 1.4, 1.7, 2.0 | 1.4, 1.9, 2.1 | 4.7 | 5.9 |
+| The worker returns at once | 2.8, 2.7, 3.6 | 1.9, 2.6, 3.3 | 10.3 | 7.4 |
+| The next night, which is clean | 1.6, 2.0, 2.4 | 1.2, 1.9, 2.3 | 5.7 | 5.5 |
+| The worker never returns | 3.5, 3.9, 4.8 | 2.8, 3.6, 3.8 | 11.6 | 7.9 |
+
+The copies double the snapshots' 195 MB, and take about 0.8 CPU seconds between the jobs. The larger night still takes 1.3 to 1.4 times as long with a fault, so **the aim of 1.2 is not shown**.
+At full size, the copy of 4 GB needs 32 s between two hosts at 125 MB/s, unless its holder runs the slot. That was not measured.
+
+**Limits.** Jobs that follow each other at once make no copies. A disk needs twice the space of both snapshots beside its versions, so 24 GB have room with one version of 7 GB, and not with two.
+With `--keep-versions 1`, a disk that is lost during training costs the next night a full read (`KnownIssueCacheTest`).
 
 **Tests.** `CachedNightTest.*`, `PartitionCacheTest.ACopyIsLoadedOnlyInPlaceOfALostSnapshot`, `SnapshotStoreTest.ACopy*` and `AttemptControllerTest.ALostSlotSoonMovesToTheCopyOfItsSnapshot`.

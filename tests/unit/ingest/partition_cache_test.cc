@@ -361,6 +361,21 @@ TEST_F(PartitionCacheTest, PooledPartitionsSurviveReplacementsAndOlderSnapshots)
   }
 }
 
+TEST_F(PartitionCacheTest, ACopyIsServedThroughRelays) {
+  constexpr uint32_t kWorkerCount = 90;
+  RunNight(CreateSpec(1, kWorkerCount, kWorkerCount));
+  const IngestSpec spec = CreateSpec(2, kWorkerCount, kWorkerCount);
+  SimulatedIngest ingest(spec, 0);
+  ingest.snapshots = ingest.snapshot_copies = snapshots;
+  std::ranges::rotate(ingest.snapshot_copies, ingest.snapshot_copies.begin() + kWorkerCount / 2);
+  ingest.simulator.RunUntil([&] { return ingest.load_count == kWorkerCount; },
+                            std::chrono::minutes(1));
+  ingest.snapshots[7].clear();
+  ASSERT_TRUE(ingest.Replace(7));
+  EXPECT_EQ(ingest.Run()[7].reused_partition_count, 4);
+  FinishNight(spec, ingest);
+}
+
 TEST_F(PartitionCacheTest, ACopyIsLoadedOnlyInPlaceOfALostSnapshot) {
   constexpr uint32_t kWorkerCount = 4;
   RunNight(CreateSpec(1, kWorkerCount));
