@@ -59,6 +59,9 @@ So an exponent must now prove that a group loses little. With one standard error
 | 3.6M | 2.6% | 0.09% | 300,000, with 3M items: 0 |
 | 60M | 0.2% | 0.01% | Not run |
 
+The final choice, on other seeds: with 67,000 and 200,000 items, new items had 2.1 to 2.6, all users gained 4 to 12%, and no market with 1,000 ranked users lost over 2% (three runs).
+With 1M users and 700,000 items, three of four nights had 1.1 to 2.0 and one had 0. Their worst markets had 0.74, 0.92 and 0.86, and the markets with 0.74 and 0.86 each had about 1 or more on another night, so much of that is noise.
+
 So from about a million items, this log's releases are worth a thousandth of the metric, and no exponent finds them without harming small markets. Releases that are worth recommending are found at that size:
 on another generator's log of 300,000 users and 1M items with log-normal popularity, the emulated choice gained 40% on the next day, and every market gained.
 `test_the_popular_releases_of_a_large_catalog_are_recommended` (876,000 items, a gain of 43%) replaces an expected failure that asked for releases among 5M items of the generated log. With 20% instead of 50% of its plays on releases, that job recommends none.
