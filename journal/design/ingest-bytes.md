@@ -55,4 +55,4 @@ filled with those of the slowest one. These are the seconds of a fluid model wit
 | 32 MB, counting at most 1 MB per peer | 76, 79, 74 | 5.3 |
 | **288 MB; built as 4 MB per worker, within a sixteenth of the spare memory** | 71, 73, 71 | 5.3 |
 
-A night's read is shorter than a slow period, so it takes as long as its slowest receiver in any case.
+On 32 machines, the cold read took 90 s instead of 117 with the smaller rows alone, one run each. A night's read is shorter than a slow period, so it takes as long as its slowest receiver in any case.

@@ -89,6 +89,10 @@ That is 161M pairs and 12M items, after a run one day earlier that fills the dir
 | Radix sort of blocks; a hash table for the pairs that the holdout changes; sums kept in registers | 1.2 to 0.8; 1.2 to 0.4; 0.6 to 0.2 |
 | Idle threads help with the last stripes | The same CPU time. It needs 8 threads to show, and was not timed |
 
+**On 32 x 8 cores** with the full share per worker and the first half of these changes, a night's `ListItems` took 1.9 s on the median worker against 0.9 s in the cold job, with the same computation.
+Its profile had 1.1 s of clearing pages. A worker's memory guard touches each new array on the allocating thread, which the benchmark, having no limit, does not show. And a worker above half of its limit gives up its
+cached pages after each round. Large arrays are now first touched by all threads, and that release starts at three quarters. Neither was timed on machines since.
+
 **Failures.** A burst of prefetches did not load a partition of counters, and plain loads did, 2.5 times as fast. Spreading the checksum's prefetches over five points of the next user's work was slower than one burst.
 **Not built**, at a calculated 1 s or less each: correcting the first count instead of counting again, which needs 20 bytes per item, and building the cached dictionary during the read, which needs a second copy of its ids.
 

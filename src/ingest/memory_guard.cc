@@ -72,6 +72,14 @@ MemoryGuard& GetMemoryGuard() {
   return *guard;
 }
 
+// Counts `byte_count` until the result is released. It is null if they need no guard.
+ReleaseHandle ReserveGuardedBytes(size_t byte_count) {
+  MemoryGuard& guard = GetMemoryGuard();
+  if (byte_count < kMinGuardedBytes || !guard.IsEnabled()) return nullptr;
+  guard.ReserveBytes(byte_count);
+  return MakeReleaseHandle([&guard, byte_count] { guard.pending_bytes -= byte_count; });
+}
+
 }  // namespace
 
 void SetProcessMemoryLimit(uint64_t limit_bytes) { GetMemoryGuard().limit_bytes = limit_bytes; }
@@ -96,19 +104,15 @@ void ReleaseFreePages() {
 }
 
 void AllocateWithinLimit(size_t byte_count, const std::function<void*()>& allocate) {
-  MemoryGuard& guard = GetMemoryGuard();
-  if (byte_count < kMinGuardedBytes || !guard.IsEnabled()) {
-    allocate();
-    return;
-  }
-  guard.ReserveBytes(byte_count);
-  const ReleaseHandle reservation = MakeReleaseHandle([&] { guard.pending_bytes -= byte_count; });
+  const ReleaseHandle reservation = ReserveGuardedBytes(byte_count);
   auto* const data = static_cast<volatile char*>(allocate());
+  if (!reservation) return;
   const size_t page_size = getpagesize();
   for (size_t offset = 0; offset < byte_count; offset += page_size) data[offset] = 0;
 }
 
-Buffer AllocateSpillableBuffer(size_t size, size_t resident_bytes, AccessPattern pattern) {
+Buffer AllocateSpillableBuffer(size_t size, size_t resident_bytes, AccessPattern pattern,
+                               const std::function<void(Buffer&)>& initialize) {
   const MemoryGuard& guard = GetMemoryGuard();
   Buffer buffer;
   if (size >= kMinGuardedBytes && guard.IsEnabled() && HasSpillSpace()) {
@@ -121,12 +125,17 @@ Buffer AllocateSpillableBuffer(size_t size, size_t resident_bytes, AccessPattern
         used_bytes - std::min<uint64_t>(used_bytes, GetHugePageCacheBytes());
     if (!guard.IsWithinLimit(live_bytes + guard.transfer_bytes + resident_bytes + reserve_bytes))
       buffer = TryAllocateSpilledBuffer(size);
-    if (!buffer.empty()) return buffer;
   }
-  AllocateWithinLimit(resident_bytes, [&] {
-    buffer = AllocateScratchBuffer(size);
-    return buffer.mutable_data();
-  });
+  if (initialize) {
+    const ReleaseHandle reservation = ReserveGuardedBytes(buffer.empty() ? resident_bytes : 0);
+    if (buffer.empty()) buffer = AllocateScratchBuffer(size);
+    initialize(buffer);
+  } else if (buffer.empty()) {
+    AllocateWithinLimit(resident_bytes, [&] {
+      buffer = AllocateScratchBuffer(size);
+      return buffer.mutable_data();
+    });
+  }
   return buffer;
 }
 

@@ -42,7 +42,9 @@ void AllocateWithinLimit(size_t byte_count, const std::function<void*()>& alloca
 // the limit it comes from the spill space (spill_space.h), which takes sequential ones first.
 // Otherwise this throws as AllocateWithinLimit does.
 enum class AccessPattern : uint8_t { kRandom, kSequential };
-Buffer AllocateSpillableBuffer(size_t size, size_t resident_bytes, AccessPattern pattern);
+// `initialize`, if set, must write those bytes, which saves one thread from touching all pages.
+Buffer AllocateSpillableBuffer(size_t size, size_t resident_bytes, AccessPattern pattern,
+                               const std::function<void(Buffer&)>& initialize = nullptr);
 
 // As AllocateWithinLimit, for the memory that the process already has.
 void CheckProcessMemory();

@@ -190,9 +190,8 @@ ItemInput ItemInput::FromTable(const SharedIdTable& table, RoundContext& context
   return input;
 }
 
-ItemMap::ItemMap(uint32_t index_limit, Executor& executor) : indices_(index_limit) {
-  FillInParallel(indices_, kNoIndex, executor);
-}
+ItemMap::ItemMap(uint32_t index_limit, Executor& executor)
+    : indices_(Array<uint32_t>::CreateFilled(index_limit, kNoIndex, executor)) {}
 
 MergedDictionary MergeItems(std::vector<ItemInput> inputs, RoundContext& context) {
   const uint64_t hash_key = context.GetKey(Side::kItems);

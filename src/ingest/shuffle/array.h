@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstring>
+#include <functional>
 #include <span>
 
 #include "base/buffer.h"
@@ -21,10 +22,20 @@ class Array {
   // Both are as AllocateSpillableBuffer. The values after `resident_count` are filled gradually.
   explicit Array(size_t size, AccessPattern pattern = AccessPattern::kRandom)
       : buffer_(AllocateSpillableBuffer(size * sizeof(T), size * sizeof(T), pattern)) {}
-  Array(size_t size, size_t resident_count)
+  Array(size_t size, size_t resident_count, const std::function<void(Buffer&)>& initialize)
       : buffer_(AllocateSpillableBuffer(size * sizeof(T), resident_count * sizeof(T),
-                                        AccessPattern::kRandom)) {}
+                                        AccessPattern::kRandom, initialize)) {}
 
+  // All threads share the first touch of the pages, which takes longer than most uses of an array.
+  static Array CreateFilled(size_t size, const T& value, Executor& executor) {
+    constexpr size_t kPartSize = kHugePageBytes / sizeof(T);
+    return Array(size, size, [&](Buffer& buffer) {
+      T* const values = reinterpret_cast<T*>(buffer.mutable_data());
+      RunParallelFor(executor, (size + kPartSize - 1) / kPartSize, [&](size_t part) {
+        std::fill_n(values + part * kPartSize, std::min(kPartSize, size - part * kPartSize), value);
+      });
+    });
+  }
   static Array CreateZeroed(size_t size) {
     Array array(size);
     if (size > 0) std::memset(static_cast<void*>(array.data()), 0, size * sizeof(T));
@@ -46,15 +57,5 @@ class Array {
  private:
   Buffer buffer_;
 };
-
-// The first touch of a large array's pages takes longer than most uses of it.
-template <typename T>
-void FillInParallel(Array<T>& array, const T& value, Executor& executor) {
-  constexpr size_t kPartSize = kHugePageBytes / sizeof(T);
-  RunParallelFor(executor, (array.size() + kPartSize - 1) / kPartSize, [&](size_t part) {
-    std::fill_n(&array[part * kPartSize], std::min(kPartSize, array.size() - part * kPartSize),
-                value);
-  });
-}
 
 }  // namespace dsgd::shuffle

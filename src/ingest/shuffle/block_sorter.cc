@@ -221,8 +221,7 @@ SortedBlocks PackRatings(std::span<const std::span<ItemValue>> ratings, uint32_t
 ItemPositions LocateItems(const SegmentItems& items, const SegmentRoutes& routes,
                           Executor& executor) {
   const auto offsets = routes.routes.offsets.AsSpan<uint64_t>();
-  ItemPositions result = {Array<uint32_t>(items.GetIndexLimit()),
-                          static_cast<uint32_t>(offsets.size() - 1)};
+  ItemPositions result = {.column_count = static_cast<uint32_t>(offsets.size() - 1)};
   uint64_t max_stop_count = 1;
   for (size_t column = 0; column < result.column_count; ++column) {
     max_stop_count = std::max(max_stop_count, offsets[column + 1] - offsets[column]);
@@ -234,7 +233,7 @@ ItemPositions LocateItems(const SegmentItems& items, const SegmentRoutes& routes
                 "{} items stop at one segment, which is too many; add workers", offsets.back());
   }
   // A malformed snapshot may have pairs of an index that no bucket lists.
-  FillInParallel(result.positions, static_cast<uint32_t>(no_position), executor);
+  result.positions = Array<uint32_t>::CreateFilled(items.GetIndexLimit(), no_position, executor);
   RunParallelFor(executor, routes.stops.size(), [&](size_t bucket) {
     const std::span<const uint32_t> indices = items.GetBucket(bucket);
     RequireValid(routes.stops[bucket].size() == indices.size(), kIngestSubject, "stop count");

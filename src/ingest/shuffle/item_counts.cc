@@ -64,7 +64,8 @@ ItemCounts::ItemCounts(uint32_t index_limit, std::span<const RatingGroup* const>
       layout_{std::clamp<uint32_t>(std::bit_width(index_limit / kItemsPerPartition),
                                    kPairKindBits + 1, kMaxPartitionBits)},
       partition_size_(size_t{layout_.GetPosition(index_limit) / kRunLength + 1} * kRunLength),
-      counts_(partition_size_ * layout_.GetPartitionCount()) {
+      counts_(Array<Counts>::CreateFilled(partition_size_ * layout_.GetPartitionCount(), {},
+                                          executor)) {
   std::vector<std::vector<Slice>> group_slices(groups.size());
   RunParallelFor(executor, groups.size(), [&](size_t index) {
     const RatingGroup& group = *groups[index];
@@ -97,8 +98,7 @@ ItemCounts::ItemCounts(uint32_t index_limit, std::span<const RatingGroup* const>
     end_entry = 0;
   }
 
-  FillInParallel(counts_, {}, executor);
-  Array<uint32_t> entries(entry_count);
+  auto entries = Array<uint32_t>::CreateFilled(entry_count, 0, executor);
   for (size_t first = 0; const size_t end : batch_ends) {
     const std::span batch(slices.data() + std::exchange(first, end), slices.data() + end);
     RunParallelFor(executor, batch.size(),

@@ -44,7 +44,7 @@ BucketKeys DistributeKeys(const SharedIdTable& dictionary, const ItemSet& items,
       position += std::exchange(counts[bucket], position);
     result.offsets.push_back(position);
   }
-  result.keys = Array<uint64_t>(result.offsets.back());
+  result.keys = Array<uint64_t>::CreateFilled(result.offsets.back(), 0, executor);
   visit_items([&](size_t& position, uint64_t key) { result.keys[position++] = key; });
   return result;
 }
@@ -72,7 +72,7 @@ ItemOrder OrderItems(const SharedIdTable& dictionary, const ItemSet& items, uint
     offsets.push_back(offsets.back() + order.buckets[bucket].size() + added.offsets[bucket + 1] -
                       added.offsets[bucket]);
   }
-  order.storage = Array<uint32_t>(offsets.back());
+  order.storage = Array<uint32_t>::CreateFilled(offsets.back(), 0, executor);
   const auto get_rank = [&](uint32_t item) {
     return std::pair(dictionary.GetId(item).ComputeHash(hash_key), dictionary.GetId(item));
   };

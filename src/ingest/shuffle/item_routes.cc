@@ -216,7 +216,7 @@ class RouteBuilder {
 
   SegmentRoutes Build(Executor& executor) {
     RunParallelFor(executor, positions_.size(), [&](size_t range) { CountStops(range); });
-    AllocateStops();
+    AllocateStops(executor);
     RunParallelFor(executor, positions_.size(), [&](size_t range) { WriteStops(range); });
     RunParallelFor(executor, home_count_, [&](size_t index) { CopyHomeColumn(index); });
     ListHeadStops();
@@ -244,7 +244,7 @@ class RouteBuilder {
     }
   }
 
-  void AllocateStops() {
+  void AllocateStops(Executor& executor) {
     uint64_t count = 0;
     for (uint32_t column = 0; column < grid_.size; ++column) {
       for (auto& positions : positions_) count += std::exchange(positions[column], count);
@@ -255,13 +255,14 @@ class RouteBuilder {
                   "{} items visit one segment, but the limit is {}; add workers", count,
                   kNoStop - 1);
     }
-    previous_hops_ = Array<uint8_t>(count);
-    next_hops_ = Array<uint8_t>(count);
+    previous_hops_ = Array<uint8_t>::CreateFilled(count, 0, executor);
+    next_hops_ = Array<uint8_t>::CreateFilled(count, 0, executor);
     if (has_evaluation_routes_) {
-      evaluation_previous_hops_ = Array<uint8_t>(count);
-      evaluation_next_hops_ = Array<uint8_t>(count);
+      evaluation_previous_hops_ = Array<uint8_t>::CreateFilled(count, 0, executor);
+      evaluation_next_hops_ = Array<uint8_t>::CreateFilled(count, 0, executor);
     }
-    home_items_ = Array<HomeItem>(offsets_[first_home_ + home_count_] - offsets_[first_home_]);
+    home_items_ = Array<HomeItem>::CreateFilled(
+        offsets_[first_home_ + home_count_] - offsets_[first_home_], {}, executor);
   }
 
   void WriteStops(size_t range) {

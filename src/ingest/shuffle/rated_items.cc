@@ -64,8 +64,7 @@ template <typename Code>
 Array<Code> CountCodes(uint32_t index_limit, std::span<const RatingGroup> groups, Code max_code,
                        Executor& executor) {
   constexpr size_t kPartsPerGroup = 4;
-  Array<Code> codes(index_limit);
-  FillInParallel<Code>(codes, 0, executor);
+  auto codes = Array<Code>::CreateFilled(index_limit, 0, executor);
   RunParallelFor(executor, groups.size() * kPartsPerGroup, [&](size_t task) {
     const RatingGroup& group = groups[task / kPartsPerGroup];
     CodeCounter<Code> counted(codes.data(), max_code);

@@ -126,7 +126,7 @@ void RoundContext::CheckReceivedMemory(RatingReceiver& receiver) {
 }
 
 void RoundContext::ReleaseFreeMemoryNearLimit() const {
-  if (GetResidentBytes() >= spec.memory_limit_bytes / 2) ReleaseFreePages();
+  if (GetResidentBytes() >= spec.memory_limit_bytes / 4 * 3) ReleaseFreePages();
 }
 
 // In a task of its own, so that the next round does not wait for it.

@@ -73,18 +73,20 @@ void SharedIdTable::Grow(size_t slot_count) {
                 "one worker has over {} users or items, which is its limit; add workers",
                 GetIndexLimit());
   }
-  Array<Slot> slots(slot_count);
-  Array<Entry> entries(GetCapacity(slot_count), entries_.size());
   // The first touch of the new arrays takes seconds for a large table, so waiting threads share it.
-  for (const Buffer& array :
-       {slots.GetBuffer(), entries.GetBuffer().Slice(0, entries_.GetBuffer().size())}) {
-    const std::lock_guard lock(pages_mutex_);
+  const auto clear_pages = [this](const Buffer& array) {
+    std::unique_lock lock(pages_mutex_);
     for (size_t offset = 0; offset < array.size(); offset += kHugePageBytes) {
       pending_pages_.push_back(
           array.Slice(offset, std::min(kHugePageBytes, array.size() - offset)));
     }
-  }
-  ClearPendingPages();
+    lock.unlock();
+    ClearPendingPages();
+  };
+  Array<Slot> slots(slot_count, slot_count, clear_pages);
+  Array<Entry> entries(GetCapacity(slot_count), entries_.size(), [&](const Buffer& array) {
+    clear_pages(array.Slice(0, entries_.GetBuffer().size()));
+  });
   is_growing_ = true;
   const std::lock_guard lock(slots_mutex_);
   const size_t mask = slots.size() - 1;

@@ -72,16 +72,12 @@ SortedIdTable::SortedIdTable(std::vector<Buffer> chunks, uint32_t index_limit, u
     : index_limit_(index_limit),
       hash_key_(hash_key),
       chunks_(std::move(chunks)),
-      records_(index_limit) {
+      records_(Array<const char*>::CreateFilled(index_limit, nullptr, executor)) {
   std::vector<size_t> offsets = {0};
   for (const Buffer& chunk : chunks_)
     offsets.push_back(offsets.back() + ChunkReader(chunk).id_count);
-  order_ = Array<uint32_t>(offsets.back());
-  hash_prefixes_ = Array<uint32_t>(offsets.back());
-  RunParallelFor(executor, chunks_.size(), [&](size_t part) {
-    std::fill(records_.data() + index_limit * part / chunks_.size(),
-              records_.data() + index_limit * (part + 1) / chunks_.size(), nullptr);
-  });
+  order_ = Array<uint32_t>::CreateFilled(offsets.back(), 0, executor);
+  hash_prefixes_ = Array<uint32_t>::CreateFilled(offsets.back(), 0, executor);
   std::atomic<bool> has_text = false;
   RunParallelFor(executor, chunks_.size(), [&](size_t number) {
     // Each store to records_ waits until its cache line has been prefetched.
@@ -113,8 +109,7 @@ SortedIdTable::SortedIdTable(std::vector<Buffer> chunks, uint32_t index_limit, u
 
 Array<uint32_t> SortedIdTable::ListHashPrefixes(Executor& executor) const {
   constexpr size_t kPrefetchDistance = 48;
-  Array<uint32_t> prefixes(index_limit_);
-  FillInParallel(prefixes, 0U, executor);
+  auto prefixes = Array<uint32_t>::CreateFilled(index_limit_, 0, executor);
   RunParallelFor(executor, kIdChunkCount, [&](size_t part) {
     const size_t end = order_.size() * (part + 1) / kIdChunkCount;
     for (size_t position = order_.size() * part / kIdChunkCount; position < end; ++position) {
