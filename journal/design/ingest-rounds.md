@@ -93,7 +93,7 @@ That is 161M pairs and 12M items, after a run one day earlier that fills the dir
 Its profile had 1.1 s of clearing pages. A worker's memory guard touches each new array on the allocating thread, which the benchmark, having no limit, does not show. And a worker above half of its limit gives up its
 cached pages after each round. Large arrays are now first touched by all threads, and that release starts at three quarters. Neither was timed on machines since.
 
-**Failures.** A burst of prefetches did not load a partition of counters, and plain loads did, 2.5 times as fast. Spreading the checksum's prefetches over five points of the next user's work was slower than one burst.
+**Failures.** Distributing the records within each range of users needed a second copy of a block, which took a grid of size 1 beyond its memory limit. A burst of prefetches did not load a partition of counters, and plain loads did, 2.5 times as fast. Spreading the checksum's prefetches over five points of the next user's work was slower than one burst.
 **Not built**, at a calculated 1 s or less each: correcting the first count instead of counting again, which needs 20 bytes per item, and building the cached dictionary during the read, which needs a second copy of its ids.
 
 ## Rounding of play values

@@ -17,7 +17,7 @@ namespace {
 
 constexpr size_t kUserPrefetchDistance = 4;
 constexpr size_t kRatingsPerCacheLine = 8;
-constexpr size_t kRatingsPerTask = 1 << 17;
+constexpr size_t kRatingsPerTask = 1 << 18;
 
 // Consecutive ratings, in arrays that stay in the L1 cache.
 struct RatingChunk {
@@ -32,13 +32,12 @@ struct RatingChunk {
   std::array<float, kCapacity> values;
 };
 
-// Consecutive users, whose ratings one task distributes to the columns within a core's cache.
+// Consecutive users, whose ratings one task distributes to the columns.
 struct UserRange {
   uint32_t first_user = 0;
   uint32_t end_user = 0;
-  // The range's records of column c start at offsets[c]. Those without a row follow the last
-  // column.
-  std::vector<uint32_t> offsets;
+  // By column, and last for the items without a row: the range's count, and later its position.
+  std::vector<uint32_t> cursors;
 };
 
 std::vector<UserRange> DivideUsers(std::span<const std::span<ItemValue>> ratings) {
@@ -135,15 +134,12 @@ class RecordSorter {
   std::vector<Record> scratch_;
 };
 
-// `ratings` have positions and final values. offsets[c + 1] is the start of column c, until it
-// returns.
+// `ratings` have positions and final values.
 template <typename Record>
 void DistributeRecords(std::span<const std::span<ItemValue>> ratings, const RecordLayout layout,
                        const ValueCoder& coder, UserRange& range, Record* records) {
-  uint32_t* const cursors = range.offsets.data() + 1;
+  uint32_t* const cursors = range.cursors.data();
   const auto index_mask = static_cast<uint32_t>((uint64_t{1} << layout.item_bits) - 1);
-  // The order of the writes is random, so this loads their cache lines in sequence.
-  std::fill(records + range.offsets.front(), records + range.offsets.back(), 0);
   VisitChunks(
       ratings, range, [](uint32_t /*position*/) {},
       [=, &coder](RatingChunk& chunk) {
@@ -151,64 +147,45 @@ void DistributeRecords(std::span<const std::span<ItemValue>> ratings, const Reco
         coder.ComputeCodes(chunk.GetValues(), codes.data());
         for (size_t index = 0, size = chunk.size; index < size; ++index) {
           const uint32_t position = chunk.items[index];
-          records[cursors[position >> layout.item_bits]++] =
+          Record* const output = records + cursors[position >> layout.item_bits]++;
+          // The hardware does not prefetch this many streams.
+          __builtin_prefetch(output + kRatingsPerCacheLine, 1);
+          *output =
               layout.CreateRecord<Record>(position & index_mask, chunk.users[index], codes[index]);
         }
       });
 }
 
-// Sets `block` to the records of `column`, in order of their users.
-template <typename Record>
-void GatherBlock(std::span<const UserRange> ranges, const Record* records, size_t column,
-                 Record* block) {
-  constexpr size_t kRangePrefetchDistance = 4;
-  for (size_t index = 0; index < ranges.size(); ++index) {
-    const uint32_t* later =
-        &ranges[(index + kRangePrefetchDistance) % ranges.size()].offsets[column];
-    const uint32_t end = std::min<uint32_t>(later[1], later[0] + 16 * kRatingsPerCacheLine);
-    for (size_t position = later[0]; position < end; position += kRatingsPerCacheLine)
-      __builtin_prefetch(&records[position]);
-    const uint32_t* const bounds = &ranges[index].offsets[column];
-    block = std::copy(records + bounds[0], records + bounds[1], block);
-  }
-}
-
-// `ratings` have positions and final values. offsets[c + 2] is each range's count in column c.
+// `ratings` have positions and final values, and `ranges` have their counts.
 template <typename Record>
 SortedBlocks PackRatings(std::span<const std::span<ItemValue>> ratings, uint32_t column_count,
                          std::span<UserRange> ranges, const RecordLayout layout,
                          const ValueCoder& coder, Executor& executor) {
-  std::vector<size_t> block_sizes(column_count);
-  uint32_t record_count = 0;
-  for (UserRange& range : ranges) {
-    for (size_t column = 0; column < column_count; ++column)
-      block_sizes[column] += range.offsets[column + 2];
-    range.offsets[0] = record_count;
-    std::partial_sum(range.offsets.begin(), range.offsets.end(), range.offsets.begin());
-    record_count = range.offsets.back();
+  std::vector<uint32_t> offsets = {0};
+  for (uint32_t column = 0, position = 0; column <= column_count; ++column) {
+    for (UserRange& range : ranges) position += std::exchange(range.cursors[column], position);
+    offsets.push_back(position);
   }
-  Array<Record> records(record_count);
+  Array<Record> records(offsets.back() + kRatingsPerCacheLine);
   RunParallelFor(executor, ranges.size(), [&](size_t index) {
     DistributeRecords(ratings, layout, coder, ranges[index], records.data());
   });
-  SortedBlocks result = {.rating_count = std::reduce(block_sizes.begin(), block_sizes.end()),
-                         .largest_block_ratings = std::ranges::max(block_sizes)};
+  SortedBlocks result = {.rating_count = offsets[column_count]};
   std::vector<BlockTableWriter> writers;
   std::vector<size_t> first_columns = {0};
   for (size_t column = 0; column < column_count; first_columns.push_back(column)) {
-    size_t rating_count = 0;
-    for (; column < column_count && rating_count < kRatingsPerTask; ++column)
-      rating_count += block_sizes[column];
-    writers.emplace_back(layout, rating_count, column - first_columns.back());
+    const size_t first = column;
+    for (; column < column_count && offsets[column] - offsets[first] < kRatingsPerTask; ++column) {
+      result.largest_block_ratings =
+          std::max<uint64_t>(result.largest_block_ratings, offsets[column + 1] - offsets[column]);
+    }
+    writers.emplace_back(layout, offsets[column] - offsets[first], column - first);
   }
   RunParallelFor(executor, writers.size(), [&](size_t index) {
-    const std::span sizes(&block_sizes[first_columns[index]],
-                          first_columns[index + 1] - first_columns[index]);
-    Array<Record> block(std::ranges::max(sizes));
     RecordSorter<Record> sorter(layout);
-    for (size_t column = first_columns[index]; const size_t size : sizes) {
-      GatherBlock<Record>(ranges, records.data(), column++, block.data());
-      writers[index].AppendBlock(sorter.Sort({block.data(), size}));
+    for (size_t column = first_columns[index]; column < first_columns[index + 1]; ++column) {
+      writers[index].AppendBlock(
+          sorter.Sort({records.data() + offsets[column], records.data() + offsets[column + 1]}));
     }
   });
   records = {};
@@ -263,10 +240,10 @@ SortedBlocks SortBlocks(std::span<const std::span<ItemValue>> ratings, const Ite
   ValueCoder coder;
   std::mutex coder_mutex;
   RunParallelFor(executor, ranges.size(), [&](size_t range) {
-    ranges[range].offsets.resize(items.column_count + 3);
+    ranges[range].cursors.resize(items.column_count + 1);
     VisitChunks(
         ratings, ranges[range], [=](uint32_t item) { __builtin_prefetch(positions + item, 0, 2); },
-        [&, counts = ranges[range].offsets.data() + 2](RatingChunk& chunk) {
+        [&, counts = ranges[range].cursors.data()](RatingChunk& chunk) {
           convert_values(chunk.GetValues());
           std::unique_lock lock(coder_mutex);
           coder.CountValues(chunk.GetValues());

@@ -10,14 +10,13 @@
 namespace dsgd::shuffle {
 namespace {
 
-// The values need 32 bits, so 20 index bits exceed a 64-bit record and 8 do not. The larger
-// inputs take several tasks, and the last one's blocks are too large for the radix sort.
+// The values need 32 bits, so 20 index bits exceed a 64-bit record and 8 do not. The last
+// input takes several tasks, and its blocks are too large for the radix sort.
 TEST(BlockSorterTest, SortsNarrowAndWideRecordsAndDropsItemsWithoutARow) {
   constexpr uint32_t kItemCount = 90;
   constexpr uint32_t kColumnCount = 2;
   ThreadPool pool(3);
-  for (const auto& [index_bits, user_count] :
-       {std::pair(8U, 5000U), {20, 5000}, {8, 60'000}, {20, 100'000}}) {
+  for (const auto& [index_bits, user_count] : {std::pair(8U, 5000U), {20, 5000}, {20, 200'000}}) {
     ItemPositions items = {Array<uint32_t>(kItemCount), kColumnCount, index_bits};
     const auto get_index = [&](uint32_t item) { return (1U << index_bits) - 1 - 2 * item; };
     for (uint32_t item = 0; item < kItemCount; ++item)
