@@ -11,4 +11,4 @@ The advice was the same for every fault.
 
 **Cost.** Three writes run at once instead of four.
 
-**Tests.** `BlobStoreTest.ALongQueueOfWritesDelaysNoReadAndIsNoFault`.
+**Tests.** `BlobStoreTest.ALongQueueOfWritesDelaysNoReadAndIsNoFault`, `BlobStoreTest.AWriteBehindManySlowReadsIsNoFault` and `BlobSlowDiskTest.OnlyAFullDiskGetsTheAdviceToDeleteModels`.

@@ -224,6 +224,18 @@ TEST(BlobStoreTest, ALongQueueOfWritesDelaysNoReadAndIsNoFault) {
   EXPECT_THAT(fixture.copy_ids, testing::SizeIs(61));
 }
 
+TEST(BlobStoreTest, AWriteBehindManySlowReadsIsNoFault) {
+  StoreFixture fixture;
+  const Digest stored = fixture.WriteAndWait(std::string(size_t{10} << 20, 'x'));
+  SlowExecutor executor(*fixture.process);
+  fixture.Restart(&executor);
+  fixture.simulator.RunFor(2s);
+  for (int index = 0; index < 30; ++index) fixture.store->Read(stored, [](const auto&) {});
+  const Digest written = fixture.Write("shard");
+  EXPECT_FALSE(fixture.simulator.RunUntil([&] { return !fixture.fault.empty(); }, 40s));
+  EXPECT_TRUE(fixture.copy_ids.contains(written));
+}
+
 TEST(BlobStoreTest, WritingAnIntactBlobAgainNeedsNoSpace) {
   StoreFixture fixture;
   const Digest digest = fixture.WriteAndWait("content");

@@ -1,6 +1,7 @@
 // A commit in which some disks are far slower than the others.
 #include <gmock/gmock.h>
 
+#include "coordinator/membership/waiting_reason.h"
 #include "unit/coordinator/storage_cluster.h"
 
 namespace dsgd {
@@ -87,6 +88,18 @@ TEST(BlobSlowDiskTest, AllSlowDisksAreBypassedAtOnceAndDropTheirWrites) {
   EXPECT_LT(files.size(), 48);
   commit.cluster.simulator.RunFor(10s);
   EXPECT_LE(commit.cluster.disks.at("worker-17").GetDurableImage().size(), files.size());
+}
+
+TEST(BlobSlowDiskTest, OnlyAFullDiskGetsTheAdviceToDeleteModels) {
+  StorageCluster cluster(kWorkerCount, kWorkerCount);
+  const auto get_waiting_reason = [&](const std::string& fault) {
+    cluster.processes.at("worker-3").link.SetFault(fault);
+    cluster.simulator.RunFor(1s);
+    return FindWaitingReason(cluster.leader->membership, /*is_committing=*/true);
+  };
+  EXPECT_THAT(get_waiting_reason("disk full"), testing::HasSubstr("model delete"));
+  EXPECT_THAT(get_waiting_reason("disk stalled"),
+              testing::EndsWith("(disk stalled); repair or add disks"));
 }
 
 TEST(BlobSlowDiskTest, EquallySlowDisksCopyNothing) {
