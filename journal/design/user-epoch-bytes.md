@@ -63,3 +63,6 @@ With samples, the steps take 6.6, sorting 2.6, filling the buckets 1.9, decoding
 | One wave | The queue would need 105 MB per thread, and no transfer would overlap |
 | Directions without masks, whose lower nibbles are a known error | Calculated: 17% fewer vector operations, in a loop that mostly waits |
 | 1 bit for rare items in epoch 3 | The samples leave too few bytes to save |
+
+**Failed: samples in item epochs.** A hit was solved from a systematic sample of 2,000 plays in the first item epoch and 8,000 in the second. NDCG@10 held on logs of 45M to 100M pairs (with 250 and 1,000 it fell by 3%).
+But two markets without hits fell from 99 and 51% to 55 and 0%, probably because the hits' noise took their dimensions. `item_epoch_benchmark` gained 10% in the first epoch and lost in the second, in one run each.
