@@ -116,12 +116,11 @@ TEST_F(RingOrderTest, JobsWithCachedPartitionsFollowOnlyALastingChangeOfSpeed) {
 }
 
 TEST_F(RingOrderTest, AnotherSlowWorkerEachNightNeverMovesTheCachedPartitions) {
-  for (int count = 0; count < 8; ++count) AddWorker(1, 10);
+  for (int count = 0; count < 64; ++count) AddWorker(1, 10);
   const std::vector<std::string> first_ring = DescribeRing();
   for (int night = 0; night < 60; ++night) {
-    std::vector<double> block_counts(8, 1000);
-    block_counts[night % 4] = 790;
-    block_counts[4 + night % 4] = 900;
+    std::vector<double> block_counts(64, 1000);
+    block_counts[night] = 600;
     RunJob(10'000, block_counts, /*has_cached_partitions=*/true);
     ASSERT_EQ(DescribeRing(), first_ring) << night;
   }
