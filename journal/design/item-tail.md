@@ -39,7 +39,8 @@ NDCG@10 over that before, one run each unless there are two figures. The event l
 | Last.fm with `--epochs 5`, 12 seeds | **1%** | The same | .997 | .995 | | |
 
 The first epoch's rows saturate at about a fifth of the typical count (calculated), so a tail of 10% still weighs in the users. With 1%, the mean count bounds the tail only from about 50M users of the event log on, and smaller jobs save less.
-Markets without hits are all tail, and lost nothing: [the third market](../bugs/model/rounded-random-items.md) had 73 and 88% of its own tracks with two seeds, against 77% before and 49% in 0.6.0.
+Markets without hits are all tail, and lost nothing: [the third market](../bugs/model/rounded-random-items.md) had 98 and 99% of its own tracks with two new seeds, against 98 and 95% before.
+The median cosine of an item between two nights of 400,000 users is .94, against .91 in 0.6.0; a tail of 10% had .89. These runs include the changes to the user epochs.
 
 ## Not built
 
