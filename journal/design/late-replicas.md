@@ -23,6 +23,23 @@ finished it. A **late** replica runs the passes that it has missed from its work
 
 The retained columns are about an eighth of a worker's home item rows. A late worker also holds its finished columns beside its waves.
 
+## Measurements
+
+The simulator ran five epochs of 12M plays on 32 one-thread workers, changed so that a task takes 100 times its measured CPU time; links had no limit. A user epoch then takes about 5 s, and the slow workers, at half speed,
+change every 4 s. The host's speed varied by a quarter, so each time is divided by the job's CPU time per worker. The same executable ran with and without early ends, for four seeds each.
+
+| Slow workers | Every replica | One replica | Over the clean job: before | After |
+|---|---|---|---|---|
+| 0 | 1.08 to 1.09 | 1.06 to 1.08 | | |
+| 2 | 1.33, 1.34, 1.35, 1.48 | 1.19, 1.23, 1.24, 1.27 | 1.23 to 1.37 | 1.11 to 1.18 |
+| 8 | 1.53, 1.73, 1.74, 1.76 | 1.50, 1.50, 1.58, 1.60 | 1.41 to 1.63 | 1.40 to 1.49 |
+
+**The aim of 1.25 with a quarter at half speed is still missed.** Up to half of the workers are then slow at some time of an epoch, so all three replicas of some segment usually are. The workers are busy for
+73 to 93% of a user epoch that ends early, for 51 to 74% of the last one, and for 71 to 81% of an item epoch, whose second half drains slowly. A slow worker could finish its own segment first, but each segment would then need its own waves.
+
+`bench/slow_bursts.py` does the same to real processes. At a load average of 300, one run on 12 workers gave the clean job's digest and took 1.55 times as long with three slow ones. At 44, the slowed jobs of the earlier code
+were faster than its clean one, so neither time means much.
+
 ## Options
 
 | Option | Why not |
@@ -37,4 +54,7 @@ The retained columns are about an eighth of a worker's home item rows. A late wo
 ## Tests
 
 `tests/simulation/lag_checker.cc` checks the first four rules on the store's history and the replicas' progress. `TraceChecker` also checks that no replica skips a block, and that no visit precedes its trainer's user epoch.
-The seeds from 500,000 to 599,999 slow down a changing quarter of the workers, and aim their faults at the times with late replicas.
+The seeds from 500,000 to 599,999 slow down a changing quarter of the workers, and aim their faults at the times with late replicas. About 3,000 of them passed, and 400 each from 300,000, 600,000 and 1,500,000.
+
+Of eight mutations of the rules, six fail within 120 of those seeds. A pass that ends before a worker holds it fails `LateReplica.AWorkerMissesNoPassWhenTheLeaderChanges`.
+No seed noticed a missing late comparison, so only `EarlyEndTest.ANewLeaderComparesWithTheDigestOfALostReplica` covers it.
