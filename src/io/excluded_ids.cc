@@ -41,35 +41,61 @@ bool IsColumnName(std::string_view text, const IdList& list) {
 
 }  // namespace
 
-ExcludedIds::ExcludedIds(ListLoader load_list, uint64_t hash_key)
+ExcludedIds::ExcludedIds(ListLoader load_list, uint64_t hash_key, const AllocationGuard& guard)
     : load_list_(std::move(load_list)), hash_key_(hash_key) {
   const std::shared_ptr<const IdList> list = load_list_();
   if (!list) return;
-  digest_ = list->ComputeDigest();
+  size_t free_count = 0;
   list->VisitEntries([&](const ListEntry& entry) {
-    keys_.insert(ComputeKey(entry.id));
+    ++free_count;
+    VisitReadings(entry, [&](IdView id, bool) { free_count += id != entry.id ? 1 : 0; });
+  });
+  const size_t slot_count = free_count + (free_count + 3) / 4;
+  guard(slot_count * sizeof(Key), [&] {
+    slots_.resize(slot_count);
+    return slots_.data();
+  });
+  const auto insert_key = [&](IdView id, uint64_t tag) {
+    if (free_count-- == 0) RefuseChangedList(*list);
+    const Key key = TagKey(ComputeKey(id), tag);
+    slots_[FindSlot(key)] = key;
+    has_other_key_ |= tag == kOtherReadingTag;
+  };
+  digest_ = 1;
+  list->VisitEntries([&](const ListEntry& entry) {
+    digest_ += entry.ComputeDigestTerm();
+    insert_key(entry.id, kListedTag);
     has_text_id_ |= IsTextEntry(entry);
     has_only_header_ =
         has_only_header_ && entry.may_be_header && IsColumnName(entry.id.text, *list);
     VisitReadings(entry, [&](IdView id, bool is_normalized) {
       has_hexadecimal_id_ |= is_normalized;
-      if (id != entry.id) other_keys_.insert(ComputeKey(id));
+      if (id != entry.id) insert_key(id, kOtherReadingTag);
     });
   });
 }
 
 ExcludedIds::ExcludedIds(const IdList& list)
     : ExcludedIds([&list] { return std::shared_ptr<const IdList>(&list, [](const IdList*) {}); },
-                  MixBits(1)) {}
+                  MixBits(1), [](size_t, const auto& allocate) { allocate(); }) {}
+
+size_t ExcludedIds::FindSlot(Key tagged_key) const {
+  size_t index = tagged_key.first % slots_.size();
+  while (slots_[index] != tagged_key && slots_[index] != Key()) {
+    if (++index == slots_.size()) index = 0;
+  }
+  return index;
+}
 
 bool ExcludedIds::Contains(IdView id) const {
   if (empty()) return false;
   const Key key = ComputeKey(id);
-  if (keys_.contains(key)) return true;
+  if (Contains(key)) return true;
+  if (!HasOtherReadings()) return false;
   const auto normalized = has_hexadecimal_id_ ? NormalizeHexadecimal(id.text) : std::nullopt;
   const IdView spelling = normalized ? IdView::FromText(*normalized) : id;
   const Key spelling_key = spelling == id ? key : ComputeKey(spelling);
-  if (!other_keys_.contains(spelling_key) && (spelling == id || !keys_.contains(spelling_key)))
+  if (!HasKey(spelling_key, kOtherReadingTag) && (spelling == id || !Contains(spelling_key)))
     return false;
   const std::shared_ptr<const IdList> list = load_list_();
   list->VisitEntries([&](const ListEntry& entry) {

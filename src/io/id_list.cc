@@ -8,9 +8,9 @@
 #include <utf8_validity.h>
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/error.h"
 #include "io/arrow_library.h"
@@ -37,29 +37,105 @@ constexpr size_t kMaxReportedEntryBytes = 80;
                              "more than once");
 }
 
-// Closes `descriptor`, which is the result of opening `location`.
-std::string ReadDescriptor(int descriptor, const std::string& location, bool allows_pipe) {
-  if (descriptor < 0) ThrowReadError(location);
-  const ReleaseHandle file = MakeReleaseHandle([descriptor] { close(descriptor); });
-  struct stat before{};
-  if (fstat(descriptor, &before) != 0) ThrowReadError(location);
-  if (S_ISDIR(before.st_mode) || (!S_ISREG(before.st_mode) && !allows_pipe))
-    RefuseFileType(location, S_ISDIR(before.st_mode), ErrorCode::kInvalidInput);
-  std::string content;
-  content.reserve(before.st_size);
-  std::array<char, 65536> block{};
-  while (const ssize_t count = read(descriptor, block.data(), block.size())) {
-    if (count < 0 && errno != EINTR) ThrowReadError(location);
-    if (count > 0) content.append(block.data(), count);
+// `text` follows `line_count` lines of the file.
+void RequireUtf8(const std::string& location, std::string_view text, uint64_t line_count) {
+  const size_t valid_size = std::min(utf8_range::SpanStructurallyValid(text), text.find('\0'));
+  if (valid_size == text.size()) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "{}, line {}: the file is not UTF-8 text; save it as UTF-8 with one id per line, "
+              "and neither compressed nor as Parquet",
+              location, line_count + std::ranges::count(text.substr(0, valid_size), '\n') + 1);
+}
+
+}  // namespace
+
+// One version of an open local file.
+class ListFile {
+ public:
+  // Takes over `descriptor`, which is the result of opening `location`.
+  ListFile(int descriptor, const std::string& location, bool allows_pipe)
+      : descriptor_(descriptor) {
+    if (descriptor < 0) ThrowReadError(location);
+    closer_ = MakeReleaseHandle([descriptor] { close(descriptor); });
+    if (fstat(descriptor, &status_) != 0) ThrowReadError(location);
+    if (S_ISDIR(status_.st_mode) || (!S_ISREG(status_.st_mode) && !allows_pipe))
+      RefuseFileType(location, S_ISDIR(status_.st_mode), ErrorCode::kInvalidInput);
+    location_ = location;
   }
-  struct stat after{};
-  if (fstat(descriptor, &after) != 0) ThrowReadError(location);
-  if (S_ISREG(before.st_mode) &&
-      (after.st_size != before.st_size || after.st_mtim.tv_sec != before.st_mtim.tv_sec ||
-       after.st_mtim.tv_nsec != before.st_mtim.tv_nsec)) {
-    throw Error(ErrorCode::kIo, "{} has changed while it was read", location);
+
+  std::string ReadContent() const {
+    std::string content;
+    content.reserve(status_.st_size + kBlockBytes);
+    while (AppendBlock(content.size(), content)) continue;
+    return content;
   }
-  return content;
+
+  // Calls visit(lines, text) for consecutive parts of the file, without the line break between two
+  // parts. `text` has `lines` and at least the next kMaxIdBytes of the file, if there are as many.
+  void VisitParts(const auto& visit) const {
+    std::string text;
+    uint64_t offset = 0;  // Of `text`.
+    uint64_t line_count = 0;
+    const auto visit_prefix = [&](size_t size) {
+      const std::string_view lines = std::string_view(text).substr(0, size);
+      RequireUtf8(location_, lines, line_count);
+      visit(lines, std::string_view(text));
+      line_count += std::ranges::count(lines, '\n') + 1;
+    };
+    for (size_t begin = 0; AppendBlock(offset + text.size(), text);) {
+      const size_t end = text.size() - std::min(text.size(), kMaxIdBytes);
+      const size_t last_break = std::string_view(text).substr(begin, end - begin).rfind('\n');
+      const size_t size =
+          std::exchange(begin, end) + last_break;  // No line break precedes `begin`.
+      if (last_break == std::string_view::npos) continue;
+      visit_prefix(size);
+      text.erase(0, size + 1);
+      offset += size + 1;
+      begin -= size + 1;
+    }
+    visit_prefix(text.size());
+  }
+
+ private:
+  static constexpr size_t kBlockBytes = 65536;
+
+  // Returns false at the end of the file. A pipe ignores `offset`.
+  bool AppendBlock(uint64_t offset, std::string& text) const {
+    const bool is_regular = S_ISREG(status_.st_mode);
+    const size_t size = text.size();
+    text.resize(size + kBlockBytes);
+    ssize_t count = -1;
+    while (count < 0) {
+      count = is_regular ? pread(descriptor_, &text[size], kBlockBytes, static_cast<off_t>(offset))
+                         : read(descriptor_, &text[size], kBlockBytes);
+      if (count < 0 && errno != EINTR) ThrowReadError(location_);
+    }
+    text.resize(size + count);
+    struct stat after{};
+    if (fstat(descriptor_, &after) != 0) ThrowReadError(location_);
+    if (is_regular &&
+        (after.st_size != status_.st_size || after.st_mtim.tv_sec != status_.st_mtim.tv_sec ||
+         after.st_mtim.tv_nsec != status_.st_mtim.tv_nsec)) {
+      throw Error(ErrorCode::kIo, "{} has changed while it was read", location_);
+    }
+    return count > 0;
+  }
+
+  int descriptor_;
+  ReleaseHandle closer_;
+  std::string location_;
+  struct stat status_{};
+};
+
+namespace {
+
+ListFile OpenRegularFile(const std::string& location, const AllowedRoots& roots) {
+  // Opening a named pipe would otherwise wait for a writer.
+  constexpr int kFlags = O_RDONLY | O_NONBLOCK;
+  if (roots.empty())
+    return {open(location.c_str(), kFlags | O_CLOEXEC), location, /*allows_pipe=*/false};
+  const PinnedPath path(ResolveLocation(location, roots));
+  return {path.OpenEntry(kFlags), location, /*allows_pipe=*/false};
 }
 
 std::string ReadObject(const std::string& location, const AllowedRoots& roots) {
@@ -72,25 +148,30 @@ std::string ReadObject(const std::string& location, const AllowedRoots& roots) {
   }
 }
 
-IdList CreateList(const std::string& location, std::string content) {
-  const size_t valid_size =
-      std::min(utf8_range::SpanStructurallyValid(content), content.find('\0'));
-  if (valid_size < content.size()) {
-    throw Error(ErrorCode::kInvalidInput,
-                "{}, line {}: the file is not UTF-8 text; save it as UTF-8 with one id per line, "
-                "and neither compressed nor as Parquet",
-                location, std::ranges::count(content.substr(0, valid_size), '\n') + 1);
-  }
-  return {location, std::move(content),
-          location.ends_with(".ids.json") ? IdList::Format::kJson : IdList::Format::kLines};
+IdList::Format GetFormat(const std::string& location) {
+  return location.ends_with(".ids.json") ? IdList::Format::kJson : IdList::Format::kLines;
 }
 
-// Calls visit(number, text) for each entry that is not empty.
+IdList CreateList(const std::string& location, std::string content) {
+  RequireUtf8(location, content, 0);
+  return {location, std::move(content), GetFormat(location)};
+}
+
+// Calls visit(number, text, context) for each entry that is not empty. `context` has `text` and
+// what follows it, as in ListFile::VisitParts.
 void VisitTexts(const IdList& list, const auto& visit) {
   uint64_t number = 0;
-  const auto visit_next = [&](std::string_view text) {
+  const auto visit_next = [&](std::string_view text, std::string_view context) {
     ++number;
-    if (!text.empty()) visit(number, text);
+    if (!text.empty()) visit(number, text, context);
+  };
+  const auto visit_lines = [&](std::string_view lines, std::string_view context) {
+    for (std::string_view line : absl::StrSplit(lines, '\n')) {
+      if (line.ends_with('\r')) line.remove_suffix(1);
+      // Concatenated files have a byte order mark on later lines too.
+      if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+      for (const std::string_view text : absl::StrSplit(line, '\r')) visit_next(text, context);
+    }
   };
   if (list.format == IdList::Format::kJson) {
     std::vector<std::string> texts;
@@ -99,16 +180,14 @@ void VisitTexts(const IdList& list, const auto& visit) {
     } catch (const Json::exception&) {
       throw Error(ErrorCode::kInvalidInput, "{} is not a JSON array of strings", list.name);
     }
-    std::ranges::for_each(texts, visit_next);
+    for (const std::string& text : texts) visit_next(text, text);
   } else if (list.format == IdList::Format::kArguments) {
-    for (const std::string_view text : absl::StrSplit(list.content, '\0')) visit_next(text);
+    for (const std::string_view text : absl::StrSplit(list.content, '\0'))
+      visit_next(text, list.content);
+  } else if (list.file) {
+    list.file->VisitParts(visit_lines);
   } else {
-    for (std::string_view line : absl::StrSplit(list.content, '\n')) {
-      if (line.ends_with('\r')) line.remove_suffix(1);
-      // Concatenated files have a byte order mark on later lines too.
-      if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
-      for (const std::string_view text : absl::StrSplit(line, '\r')) visit_next(text);
-    }
+    visit_lines(list.content, list.content);
   }
 }
 
@@ -123,10 +202,11 @@ class EntryParser {
       column_tokenizers_.emplace_back(separator, Quoting::kBackslash);
   }
 
-  void ParseEntry(ListEntry& entry) {
+  // `context` is as in VisitTexts.
+  void ParseEntry(ListEntry& entry, std::string_view context) {
     line_.assign(entry.text).push_back('\n');
     const CsvRow row = tokenizer_.ParseRow(line_);
-    if (row.status == CsvRowStatus::kUnclosedQuote && IsClosedOnLaterLine(entry.text))
+    if (row.status == CsvRowStatus::kUnclosedQuote && IsClosedOnLaterLine(entry.text, context))
       list_.RefuseEntry(entry,
                         "starts an id with a line break; give it in a file named *.ids.json");
     const CsvField field = IsOneField(row) ? row.fields[0] : CsvField{entry.text};
@@ -163,10 +243,9 @@ class EntryParser {
     return row.status == CsvRowStatus::kValid && row.text == line_;
   }
 
-  // `text` is a part of the list's content.
-  bool IsClosedOnLaterLine(std::string_view text) {
+  bool IsClosedOnLaterLine(std::string_view text, std::string_view context) {
     const std::string lines =
-        list_.content.substr(text.data() - list_.content.data(), kMaxIdBytes) + '\n';
+        std::string(context.substr(text.data() - context.data(), kMaxIdBytes)) + '\n';
     return backslash_tokenizer_.ParseRow(lines).status == CsvRowStatus::kValid;
   }
 
@@ -193,22 +272,31 @@ class EntryParser {
 
 }  // namespace
 
+uint64_t ListEntry::ComputeDigestTerm() const {
+  uint64_t term = id.ComputeHash(MixBits(1));
+  for (const std::string& reading : other_readings)
+    term += IdView::FromText(reading).ComputeHash(MixBits(2));
+  return term;
+}
+
 IdList IdList::Read(const std::string& location, const AllowedRoots& roots) {
   if (IsS3Location(location)) return CreateList(location, ReadObject(location, roots));
-  if (roots.empty()) {
-    // Opening a named pipe would otherwise wait for a writer.
-    const int descriptor = open(location.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
-    return CreateList(location, ReadDescriptor(descriptor, location, /*allows_pipe=*/false));
-  }
-  const PinnedPath path(ResolveLocation(location, roots));
-  return CreateList(location, ReadDescriptor(path.OpenEntry(O_RDONLY | O_NONBLOCK), location,
-                                             /*allows_pipe=*/false));
+  return CreateList(location, OpenRegularFile(location, roots).ReadContent());
+}
+
+IdList IdList::Open(const std::string& location, const AllowedRoots& roots) {
+  if (IsS3Location(location) || GetFormat(location) != Format::kLines) return Read(location, roots);
+  IdList list{.name = location,
+              .file = std::make_shared<ListFile>(OpenRegularFile(location, roots))};
+  // A file that is unreadable, stalls or is not text does so in this call, which workers monitor.
+  list.file->VisitParts([](std::string_view, std::string_view) {});
+  return list;
 }
 
 IdList IdList::ReadOnce(const std::string& location) {
   if (IsS3Location(location)) return Read(location, {});
-  return CreateList(location, ReadDescriptor(open(location.c_str(), O_RDONLY | O_CLOEXEC), location,
-                                             /*allows_pipe=*/true));
+  const ListFile file(open(location.c_str(), O_RDONLY | O_CLOEXEC), location, /*allows_pipe=*/true);
+  return CreateList(location, file.ReadContent());
 }
 
 IdList IdList::FromArguments(std::string option, const std::vector<std::string>& arguments) {
@@ -233,17 +321,18 @@ void IdList::ApplyOptions(const InputOptions& options) {
 
 std::vector<std::string> IdList::ListTexts() const {
   std::vector<std::string> texts;
-  VisitTexts(*this, [&](uint64_t, std::string_view text) { texts.emplace_back(text); });
+  VisitTexts(*this,
+             [&](uint64_t, std::string_view text, std::string_view) { texts.emplace_back(text); });
   return texts;
 }
 
 void IdList::VisitEntries(const std::function<void(const ListEntry&)>& visit) const {
   EntryParser parser(*this);
-  std::optional<std::string_view> first_text;
-  VisitTexts(*this, [&](uint64_t number, std::string_view text) {
+  std::optional<std::string> first_text;
+  VisitTexts(*this, [&](uint64_t number, std::string_view text, std::string_view context) {
     ListEntry entry{number, text, IdView::FromText(text)};
     if (format != Format::kJson && !IsPlainId(text) && !(is_exact_id && is_exact_id(text)))
-      parser.ParseEntry(entry);
+      parser.ParseEntry(entry, context);
     if (entry.id.kind == IdKind::kText && entry.id.text.empty()) return;
     if (entry.id.text.size() > kMaxIdBytes)
       RefuseEntry(entry, fmt::format("exceeds the limit of {} bytes for an id", kMaxIdBytes));
@@ -257,11 +346,7 @@ void IdList::VisitEntries(const std::function<void(const ListEntry&)>& visit) co
 
 uint64_t IdList::ComputeDigest() const {
   uint64_t digest = 1;
-  VisitEntries([&](const ListEntry& entry) {
-    digest += entry.id.ComputeHash(MixBits(1));
-    for (const std::string& text : entry.other_readings)
-      digest += IdView::FromText(text).ComputeHash(MixBits(2));
-  });
+  VisitEntries([&](const ListEntry& entry) { digest += entry.ComputeDigestTerm(); });
   return digest;
 }
 

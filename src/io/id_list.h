@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,8 @@
 #include "io/input_source.h"
 
 namespace dsgd {
+
+class ListFile;
 
 // It is valid during one visit.
 struct ListEntry {
@@ -18,6 +21,8 @@ struct ListEntry {
   // What `text` would be under other rules: taken literally, split into columns, and so on.
   std::vector<std::string> other_readings;
   bool may_be_header = false;
+
+  uint64_t ComputeDigestTerm() const;
 };
 
 struct IdList {
@@ -30,7 +35,10 @@ struct IdList {
   // Reads one version of a regular file or an S3 object. One named *.ids.json is JSON. Throws
   // kInvalidInput unless it is UTF-8 text, and kNotFound or kIo if this machine cannot read it.
   static IdList Read(const std::string& location, const AllowedRoots& roots);
-  // The same for a command that reads the list once, so that it may be a pipe.
+  // As Read, but the lines of a local file are not held in memory. Each visit reads them again from
+  // the open file, and throws kIo if it has changed.
+  static IdList Open(const std::string& location, const AllowedRoots& roots);
+  // As Read, for a command that reads the list once, so that it may be a pipe.
   static IdList ReadOnce(const std::string& location);
   static IdList FromArguments(std::string option, const std::vector<std::string>& arguments);
 
@@ -44,7 +52,7 @@ struct IdList {
   // These throw kInvalidInput if the list is malformed.
   std::vector<std::string> ListTexts() const;  // The entries as they are written.
   void VisitEntries(const std::function<void(const ListEntry&)>& visit) const;
-  uint64_t ComputeDigest() const;  // It does not depend on the order of the entries.
+  uint64_t ComputeDigest() const;  // 1 plus the term of each entry, so their order is irrelevant.
 
   // Throws kInvalidInput with the position and text of `entry`, followed by `cause`.
   [[noreturn]] void RefuseEntry(const ListEntry& entry, std::string_view cause) const;
@@ -57,6 +65,7 @@ struct IdList {
   std::string user_column;  // As in InputOptions, or empty.
   // If set, returns whether an entry's text is known to be an id as it is written.
   std::function<bool(std::string_view)> is_exact_id;
+  std::shared_ptr<const ListFile> file;  // If set, it replaces `content`.
 };
 
 // Returns the location under which workers read a list. Throws kInvalidArgument if it names a

@@ -177,7 +177,7 @@ class CombinedSource : public InputSource {
   std::shared_ptr<const IdList> ReadExcludedUsers() const override {
     const std::optional<std::string>& file = spec_.options.exclude_user_file;
     if (!file) return nullptr;
-    auto list = std::make_shared<IdList>(IdList::Read(*file, spec_.roots));
+    auto list = std::make_shared<IdList>(IdList::Open(*file, spec_.roots));
     list->ApplyOptions(spec_.options);
     return list;
   }

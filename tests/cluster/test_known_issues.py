@@ -10,11 +10,9 @@ import pytest
 from support.local_cluster import run_dsgd, wait_until
 from support.ports import find_free_ports
 from support.s3_server import run_proxy, s3_server  # noqa: F401
-from test_memory_limit import PROCESS_MIB, get_peak_mebibytes, run_job
 
 RATINGS = b"user_id,item_id,value\n1,1,3\n1,2,4\n2,1,5\n"
 JOB_OPTIONS = ["--model=m", "--rank=4", "--epochs=1"]
-MEMORY_LIMIT_MIB = 100
 
 
 class KnownIssueError(AssertionError):
@@ -86,21 +84,3 @@ def test_the_status_page_gives_a_job_without_workers_one_state(start_cluster):
     row = wait_until(get_job_row, "the job's row")[0]
     assert "queued" in row
     check_behavior("running" not in row, row)
-
-
-def check_peak_memory(start_cluster, *job):
-    limit = f"--memory-limit={MEMORY_LIMIT_MIB}MiB"
-    cluster = start_cluster(1, "--meta-nodes=1", "--threads=1", limit)
-    status = run_job(cluster, [*job, *JOB_OPTIONS])
-    peak_mib = get_peak_mebibytes(cluster, ["worker-0"])
-    check_behavior(peak_mib < MEMORY_LIMIT_MIB + PROCESS_MIB, (peak_mib, status["error"]))
-    assert status["state"] == "committed" or "not enough memory" in status["error"], status
-
-
-@mark_known_issue("each worker holds the whole list, outside the limit")
-def test_a_long_list_of_excluded_users_stays_within_the_memory_limit(start_cluster, tmp_path):
-    path = tmp_path / "deleted.txt"
-    path.write_text("".join(f"user-{user:031x}\n" for user in range(3_000_000)))
-    ratings = tmp_path / "ratings.csv"
-    ratings.write_text(f"user_id,item_id,value\na,1,3\na,2,4\nb,1,5\nuser-{0:031x},2,1\n")
-    check_peak_memory(start_cluster, ratings, "--exclude-user-file", path)

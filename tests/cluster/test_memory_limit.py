@@ -141,3 +141,27 @@ def test_a_waiting_job_does_not_delay_a_top_k_publication(start_cluster, tmp_pat
     wait_until(is_job_waiting, "a lack of memory")
     cluster.run("model", "publish", "ranked", tmp_path / "second", "--top-k=5", timeout=120)
     assert is_job_waiting()
+
+
+def check_job_within_limit(start_cluster, *job, limit_mib=100):
+    """Runs the job on one worker, and returns its status."""
+    cluster = start_cluster(1, "--meta-nodes=1", "--threads=1", f"--memory-limit={limit_mib}MiB")
+    status = run_job(cluster, [*job, "--model=m", "--rank=4", "--epochs=1"])
+    assert get_peak_mebibytes(cluster, ["worker-0"]) < limit_mib + PROCESS_MIB
+    return status
+
+
+def test_a_long_list_of_excluded_users_stays_within_the_limit(start_cluster, tmp_path):
+    path = tmp_path / "deleted.txt"
+    path.write_text("".join(f"user-{user:031x}\n" for user in range(3_000_000)))
+    ratings = tmp_path / "ratings.csv"
+    ratings.write_text(f"user_id,item_id,value\na,1,3\na,2,4\nb,1,5\nuser-{2_999_999:031x},2,1\n")
+    status = check_job_within_limit(start_cluster, ratings, "--exclude-user-file", path)
+    assert (status["state"], status["rating_count"]) == ("committed", 3)
+
+
+def test_a_list_whose_hashes_exceed_the_limit_is_refused(start_cluster, tmp_path):
+    path = tmp_path / "deleted.txt"
+    path.write_text("7\n" * 14_000_000)
+    job = ["synthetic:ratings=1000", "--exclude-user-file", path]
+    assert get_required_mebibytes(check_job_within_limit(start_cluster, *job)) > 267

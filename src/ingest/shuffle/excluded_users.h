@@ -3,6 +3,7 @@
 // (journal/design/excluded-users.md).
 #pragma once
 
+#include "ingest/memory_guard.h"
 #include "io/excluded_ids.h"
 #include "io/input_source.h"
 
@@ -13,7 +14,8 @@ class ExcludedUsers : public ExcludedIds {
   // It blocks while it reads the list. `source` must outlive it. `hash_key` is the job's for users,
   // so the first hash of a Key is the one that selects the user's stripe.
   ExcludedUsers(const InputSource& source, uint64_t hash_key)
-      : ExcludedIds([&source] { return source.ReadExcludedUsers(); }, hash_key) {}
+      : ExcludedIds([&source] { return source.ReadExcludedUsers(); }, hash_key,
+                    AllocateWithinLimit) {}
 };
 
 }  // namespace dsgd::shuffle
