@@ -222,6 +222,29 @@ def test_many_files_with_a_long_history_stay_within_the_memory_limit(start_clust
     assert get_peak_mebibytes(cluster, ["worker-0"]) < 100 + PROCESS_MIB
 
 
+def test_users_who_are_excluded_from_many_days_stay_within_the_limit(start_cluster, tmp_path):
+    users = np.arange(51_000)
+    for day in range(60):
+        rows = pd.DataFrame({"user_id": users, "item_id": (users + day % 2) % 100})
+        write_rows(rows, tmp_path / f"plays/day={format_day(day)}/part.parquet")
+    path = tmp_path / "deleted.txt"
+    path.write_text("".join(f"{user}\n" for user in range(50_000)))
+    cluster = start_cluster(1, "--meta-nodes=1", "--threads=1", "--memory-limit=100MiB")
+    job = [
+        tmp_path / "plays",
+        "--objective=plays",
+        "--time-column=day",
+        "--exclude-user-file",
+        path,
+    ]
+    for min_pairs, reused_count in [(1, 0), (2, 60)]:
+        options = [*TRAINING, f"--min-user-pairs={min_pairs}", "--model=m", "--wait"]
+        dataset = cluster.run_json("submit", *job, *options)["dataset"]
+        assert dataset["reused_partition_count"] == reused_count
+        assert dataset["excluded_user_count"] == 50_000
+    assert get_peak_mebibytes(cluster, ["worker-0"]) < 100 + PROCESS_MIB
+
+
 def test_a_generated_log_is_cached_by_day(cluster):
     digests = []
     for first_day, options, reused_count in [(0, [], 0), (1, [], 4), (1, ["--force-ingest"], 0)]:

@@ -21,7 +21,7 @@ A pool cannot be divided again, so a job reuses the pooled partitions all or non
 
 **Result.** The script with 1,000 files and 20M rows commits at a peak of 456 MiB, and its second night at 469 MiB, without a timeout. Those took 24 and 7 s on three shared CPUs.
 
-**What remains.** Worker 0 still receives each worker's counts by day, as in 0.5.0, and offers that arrive during the listing wait there: up to 8 kB per snapshot. The lists of excluded users in a header have no budget.
+**What remains.** Worker 0 still receives each worker's counts by day, as in 0.5.0, and offers that arrive during the listing wait there: up to 8 kB per snapshot. For the excluded users in a header, see [their fix](excluded-users-exceed-limit.md).
 
 **Tests.** `test_many_files_with_a_long_history_stay_within_the_memory_limit`, `test_files_with_long_histories_are_reused_together`, `PartitionCacheTest.PooledPartitionsSurviveReplacementsAndOlderSnapshots`,
 `PartitionCacheTest.NoWorkerReceivesAPairSamplePerWorkerAndPartition` and `CachePlannerTest.ThePlanGrowsWithTheWorkersPlusThePartitions`.

@@ -25,20 +25,20 @@ proto::ingest::CacheOffer CreateCacheOffer(std::span<const StoredSnapshot> snaps
     offered.set_byte_count(stored.byte_count);
     offered.set_is_copy(stored.is_copy);
     *offered.mutable_users() = header.users();
-    const auto is_usable = [&](const SnapshotHeader::Partition& partition) {
-      return CanReuse(partition.facts(), spec.window, spec.half_life) &&
-             HasAllDroppedUsers(context.GetExcludedUsers(), partition);
-    };
+    const std::vector<bool> lacks_users =
+        FindIncompletePartitions(context.GetExcludedUsers(), header);
     bool are_pools_usable = std::ranges::all_of(header.cell_pools(), [&](const auto& entry) {
       return CanReuse(entry.second, spec.window, spec.half_life);
     });
-    for (const SnapshotHeader::Partition& partition : header.partitions()) {
+    for (size_t index = 0; const SnapshotHeader::Partition& partition : header.partitions()) {
+      const bool is_usable =
+          !lacks_users[index++] && CanReuse(partition.facts(), spec.window, spec.half_life);
       const uint64_t key = HashPartitionKey(partition.key());
       if (IsPooled(partition.facts())) {
-        are_pools_usable = are_pools_usable && is_usable(partition);
+        are_pools_usable = are_pools_usable && is_usable;
         offered.add_pooled_keys(key);
       } else {
-        is_usable(partition) ? offered.add_usable_keys(key) : offered.add_unusable_keys(key);
+        is_usable ? offered.add_usable_keys(key) : offered.add_unusable_keys(key);
       }
     }
     if (!are_pools_usable)

@@ -125,19 +125,21 @@ RowFormat::Partition GetPartitionFormat(const RowFacts& facts) {
 }  // namespace
 
 Snapshot Snapshot::Decode(std::vector<Buffer> buffers) {
-  RequireValid(buffers.size() >= 2, kSnapshotSubject, "buffer count");
-  Snapshot snapshot = {ParseProto<SnapshotHeader>(buffers[0].AsText()), buffers[1]};
-  RequireValid(snapshot.header.item_chunk_count() <= buffers.size() - 2, kSnapshotSubject,
-               "chunk count");
-  const auto first_block = buffers.begin() + 2 + snapshot.header.item_chunk_count();
-  snapshot.item_chunks.assign(buffers.begin() + 2, first_block);
+  constexpr ptrdiff_t kFirstChunkIndex = 3;
+  RequireValid(std::ssize(buffers) >= kFirstChunkIndex, kSnapshotSubject, "buffer count");
+  Snapshot snapshot = {ParseProto<SnapshotHeader>(buffers[0].AsText()), buffers[1], buffers[2]};
+  RequireValid(snapshot.header.item_chunk_count() <= buffers.size() - kFirstChunkIndex,
+               kSnapshotSubject, "chunk count");
+  const auto first_block = buffers.begin() + kFirstChunkIndex + snapshot.header.item_chunk_count();
+  snapshot.item_chunks.assign(buffers.begin() + kFirstChunkIndex, first_block);
   snapshot.blocks.assign(first_block, buffers.end());
   return snapshot;
 }
 
 std::vector<Buffer> Snapshot::Encode() && {
   header.set_item_chunk_count(item_chunks.size());
-  std::vector<Buffer> buffers = {Buffer::CopyFrom(header.SerializeAsString()), used_items};
+  std::vector<Buffer> buffers = {Buffer::CopyFrom(header.SerializeAsString()), used_items,
+                                 dropped_checksums};
   buffers.insert(buffers.end(), item_chunks.begin(), item_chunks.end());
   buffers.insert(buffers.end(), blocks.begin(), blocks.end());
   return buffers;

@@ -25,7 +25,7 @@ namespace dsgd::shuffle {
 
 using proto::ingest::SnapshotHeader;
 
-inline constexpr uint32_t kSnapshotFormatVersion = 3;
+inline constexpr uint32_t kSnapshotFormatVersion = 4;
 inline constexpr std::string_view kSnapshotSubject = "a snapshot of partitions";
 
 struct Snapshot {
@@ -35,6 +35,9 @@ struct Snapshot {
 
   SnapshotHeader header;
   Buffer used_items;
+  // A uint32_t for each user and partition of header.dropped_partition_runs: the term of that
+  // user's rows in the partition's row_checksum.
+  Buffer dropped_checksums;
   std::vector<Buffer> item_chunks;
   std::vector<Buffer> blocks;  // In any order.
 };

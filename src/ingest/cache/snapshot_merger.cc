@@ -240,11 +240,10 @@ void SnapshotMerger::AddSource(uint32_t index, const CachePlan& plan, Snapshot& 
   const HashRange own_users = source.users.Intersect(
       HashRange::OfStripes(layout_.first_stripe, layout_.stripe_count, layout_.grid.size));
   for (const SnapshotHeader::Partition& partition : snapshot.header.partitions()) {
-    const uint16_t planned = source.partitions.emplace_back(
+    source.partitions.push_back(
         planned_indices.try_emplace(partition.key(), BlockReader::kDroppedPartition).first->second);
-    if (planned != BlockReader::kDroppedPartition)
-      dropped_users_.AddCachedUsers(partition, own_users, planned);
   }
+  dropped_users_.AddCachedUsers(snapshot, own_users, source.partitions);
 
   std::ranges::stable_sort(snapshot.blocks, {}, [](const Buffer& block) {
     return std::pair(GetBlockUsers(block).first, GetBlockUsers(block).last);
@@ -309,14 +308,14 @@ RatingGroup SnapshotMerger::TakeGroup(size_t index, PairStore& store, const Grou
 
 void SnapshotMerger::FinishSnapshot() {
   Totals totals;
-  totals.set_excluded_user_count(dropped_users_.Finish(next_header_));
-  totals.set_row_checksum(kept_checksum_ + dropped_users_.SumChecksums());
+  Snapshot snapshot = {next_header_};
+  totals.set_excluded_user_count(dropped_users_.Finish(snapshot));
+  totals.set_row_checksum(kept_checksum_ + dropped_users_.GetChecksum());
   context_.AddTotals(totals);
-  std::vector<Buffer> chunks = item_table_.GetBase().GetChunks();
-  std::erase_if(chunks, std::mem_fn(&Buffer::empty));
-  cache_.KeepDictionary({next_header_,
-                         EncodeItemSet(row_checksum_->ListUsedItems(context_.executor)),
-                         std::move(chunks)});
+  snapshot.used_items = EncodeItemSet(row_checksum_->ListUsedItems(context_.executor));
+  snapshot.item_chunks = item_table_.GetBase().GetChunks();
+  std::erase_if(snapshot.item_chunks, std::mem_fn(&Buffer::empty));
+  cache_.KeepDictionary(std::move(snapshot));
 }
 
 }  // namespace dsgd::shuffle

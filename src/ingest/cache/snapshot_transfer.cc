@@ -16,6 +16,7 @@ namespace {
 enum PieceKind : uint8_t {
   kHeaderPiece,
   kItemSetPiece,
+  kDroppedChecksumPiece,
   kItemChunkPiece,
   kBlockPiece,
   kPieceKindCount
@@ -45,6 +46,7 @@ void SendPart(Snapshot part, Executor& executor,
   send(kHeaderPiece, part.header.SerializeAsString());
   const ItemSet items = FindUsedItems(part, executor);
   send(kItemSetPiece, EncodeItemSet(items).AsText());
+  if (!part.dropped_checksums.empty()) send(kDroppedChecksumPiece, part.dropped_checksums.AsText());
   RunParallelFor(executor, part.item_chunks.size(), [&](size_t index) {
     const Buffer& chunk = part.item_chunks[index];
     std::vector<HashedId> ids =
@@ -126,9 +128,10 @@ void AddSnapshotBundles(std::vector<Buffer> bundles, const CachePlan& plan,
     RequireValid(kinds[kHeaderPiece].size() == 1 && kinds[kItemSetPiece].size() == 1 &&
                      !snapshots.contains(source),
                  kSnapshotSubject, "header count");
+    kinds[kDroppedChecksumPiece].resize(1);
     snapshots[source] = {ParseProto<SnapshotHeader>(kinds[kHeaderPiece][0].AsText()),
-                         kinds[kItemSetPiece][0], std::move(kinds[kItemChunkPiece]),
-                         std::move(kinds[kBlockPiece])};
+                         kinds[kItemSetPiece][0], kinds[kDroppedChecksumPiece][0],
+                         std::move(kinds[kItemChunkPiece]), std::move(kinds[kBlockPiece])};
   }
 }
 

@@ -136,8 +136,8 @@ TEST_F(PartitionCacheTest, NoFlippedBitOfACachedRowChangesTheResult) {
   RunNight(spec);
   const std::vector<Buffer> intact = snapshots[0];
   int mismatch_count = 0;
-  // The first two buffers have no rows or ids.
-  for (size_t index = 2; index < intact.size(); ++index) {
+  // The first three buffers have no rows or ids.
+  for (size_t index = 3; index < intact.size(); ++index) {
     for (size_t offset = 0; offset < intact[index].size() - shuffle::kPaddingBytes; ++offset) {
       SCOPED_TRACE(fmt::format("buffer {}, offset {}", index, offset));
       std::string damaged(intact[index].AsText());
