@@ -320,13 +320,9 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     is_request_pending_ = true;
   }
 
-  void AcceptAssignment(const Assignment& assignment) {
+  void AcceptAssignment(Assignment assignment) {
     if (listing_version_ && assignment.listing_version() != *listing_version_) {
       throw Error(ErrorCode::kConflict, "the input's listing was lost, and the new one differs");
-    }
-    if (!assignment.all_splits().empty()) {
-      listing_ = assignment;
-      listing_->clear_splits();
     }
     if (!listing_version_) {
       pipeline_->AcceptAssignment(assignment);
@@ -343,6 +339,10 @@ class Ingest::State : public std::enable_shared_from_this<State> {
     splits_.insert(splits_.end(), assignment.splits().begin(), assignment.splits().end());
     is_request_pending_ = false;
     if (assignment.is_last()) assigned_generation_ = collective_.GetGeneration();
+    if (!assignment.all_splits().empty()) {
+      listing_ = std::move(assignment);
+      listing_->clear_splits();
+    }
   }
 
   void DispatchSplits() {

@@ -43,24 +43,42 @@ std::string DescribeFileVersion(SplitDescriptor split) {
   return split.SerializeAsString();
 }
 
+// Returns the fields that select the partition. A whole descriptor takes kilobytes once it is
+// parsed.
+SplitDescriptor CopyPartitionFields(const SplitDescriptor& split) {
+  SplitDescriptor copy;
+  copy.set_location(split.location());
+  copy.set_modified_at_ns(split.modified_at_ns());
+  copy.set_is_rating(split.is_rating());
+  copy.set_is_group(split.is_group());
+  copy.set_input_directory_size(split.input_directory_size());
+  copy.mutable_layout()->set_location(split.layout().location());
+  if (split.has_time_key()) copy.set_time_key(split.time_key());
+  return copy;
+}
+
 struct File {
-  SplitDescriptor descriptor;
+  SplitDescriptor descriptor;  // From CopyPartitionFields.
+  Digest version;
   std::vector<InputSplit*> splits;
 };
 
 // Returns the files and generated days that have a version. The splits of one are consecutive.
 std::vector<File> ListVersionedFiles(Objective objective, InputListing& listing) {
   std::vector<File> files;
+  bool has_version = false;
   for (InputSplit& split : listing.splits) {
-    auto descriptor = ParseProto<SplitDescriptor>(split.descriptor);
-    if (descriptor.begin() == 0) files.push_back({std::move(descriptor)});
-    files.back().splits.push_back(&split);
+    const auto descriptor = ParseProto<SplitDescriptor>(split.descriptor);
+    if (descriptor.begin() == 0) {
+      const std::string& location = descriptor.location();
+      has_version = IsSyntheticInput(location) ? ParseSyntheticSpec(location, objective).HasDays()
+                                               : !descriptor.file_version().empty();
+      if (has_version)
+        files.push_back(
+            {CopyPartitionFields(descriptor), Digest::Compute(DescribeFileVersion(descriptor))});
+    }
+    if (has_version) files.back().splits.push_back(&split);
   }
-  std::erase_if(files, [&](const File& file) {
-    const std::string& location = file.descriptor.location();
-    return IsSyntheticInput(location) ? !ParseSyntheticSpec(location, objective).HasDays()
-                                      : file.descriptor.file_version().empty();
-  });
   return files;
 }
 
@@ -118,7 +136,7 @@ void AssignPartitions(const InputOptions& options, Objective objective, InputLis
                                                                : play_options,
                                            objective);
     for (const File* file : members) {
-      text += Digest::Compute(DescribeFileVersion(file->descriptor)).ToHex();
+      text += file->version.ToHex();
       for (InputSplit* split : file->splits) split->partition = listing.partitions.size();
     }
     text += is_validation ? "validation" : "training";

@@ -216,8 +216,9 @@ void SplitDispatcher::DealFirstSplits(Replies& replies) {
   *first.mutable_cache_plan() = *plan_;
   first.mutable_lost_sources()->Assign(lost_sources_.begin(), lost_sources_.end());
   const Buffer without_listing = EncodeAssignment(first);
-  *first.mutable_all_splits() = splits_;
+  splits_.Swap(first.mutable_all_splits());
   const Buffer with_listing = EncodeAssignment(first);
+  splits_.Swap(first.mutable_all_splits());
   for (uint32_t worker = 0; worker < speeds_.size(); ++worker) {
     replies.emplace_back(
         worker, worker > 0 && worker <= kListingCopyCount ? with_listing : without_listing);

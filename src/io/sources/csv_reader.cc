@@ -11,6 +11,7 @@
 #include "io/sources/csv_layout.h"
 #include "io/sources/file_readers.h"
 #include "io/sources/file_system.h"
+#include "io/sources/relative_location.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd {
@@ -409,10 +410,10 @@ void CheckPreviousHeader(const ReadRequest& request, const AllowedRoots& roots) 
   if (request.split.begin() > 0) return;
   std::string location;
   std::string head;
-  for (const std::string& previous : request.split.previous_locations() | std::views::reverse) {
-    const InputFile file = InputFile::Open(previous, roots);
+  for (const auto& previous : request.split.previous_locations() | std::views::reverse) {
+    location = DecodeRelativeLocation(previous, request.split.location());
+    const InputFile file = InputFile::Open(location, roots);
     if (file.format == FileFormat::kParquet) return;
-    location = previous;
     head = file.ReadTextWindow(0);
     if (!IsBlankText(head)) break;
   }

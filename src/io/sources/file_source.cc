@@ -14,6 +14,7 @@
 #include "io/sources/file_version.h"
 #include "io/sources/group_tables.h"
 #include "io/sources/input_plan.h"
+#include "io/sources/relative_location.h"
 
 namespace dsgd {
 namespace {
@@ -256,8 +257,8 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
         descriptor.set_time_key(FindPartitionValue(request, *key).value_or(""));
       }
       if (!layout.separator().empty() && layout.has_names()) {
-        descriptor.mutable_previous_locations()->Assign(previous_locations.begin(),
-                                                        previous_locations.end());
+        for (const std::string& previous : previous_locations)
+          *descriptor.add_previous_locations() = EncodeRelativeLocation(previous, file.path());
       }
       if (file.size() > kMaxBlankFileBytes) previous_locations.clear();
       if (previous_locations.size() == kMaxPreviousLocations) {

@@ -22,6 +22,23 @@ TEST_F(FileSourceTest, ReadsASparkDirectory) {
   EXPECT_THAT(ReadRows(directory / "table/"), ElementsAre("1|2|3", "4|5|6"));
 }
 
+TEST_F(FileSourceTest, ASplitAfterTinyFilesDoesNotRepeatTheirLocations) {
+  const std::string name(200, 'x');
+  const auto write_part = [&](int index, const std::string& content) {
+    return WriteFile(fmt::format("table/{0}/{1}-{0}.csv", name, index), content);
+  };
+  write_part(100, "user_id,item_id,value\n1,2,3\n");
+  const std::string swapped = write_part(101, "item_id,user_id,value\n1,2,3\n");
+  for (int index = 102; index < 130; ++index)
+    write_part(index, index < 110 ? "\n" : "user_id,item_id,value\n1,2,3\n");
+  WriteFile("table/_SUCCESS", "");
+  const auto splits = OpenSource(directory / "table")->ListSplits().splits;
+  EXPECT_LT(splits.back().descriptor.size(), splits.front().descriptor.size() + name.size());
+
+  write_part(110, "4,5,6\n");
+  EXPECT_THAT(GetReadError(directory / "table"), HasSubstr(swapped + " order their columns"));
+}
+
 TEST_F(FileSourceTest, RejectsAValueColumnThatIsAPartitionKey) {
   objective = Objective::kPlays;
   WriteFile("table/plays=3/part-0.csv", "user_id,item_id\n1,2\n");
