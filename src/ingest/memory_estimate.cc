@@ -4,6 +4,7 @@
 
 #include "base/huge_pages.h"
 #include "engine/buffer_limits.h"
+#include "ingest/memory_guard.h"
 #include "model/core/core_sample.h"
 #include "model/dataset.h"
 #include "model/epochs/users/play_queue.h"
@@ -209,12 +210,24 @@ uint64_t EstimateCoreBytes(const JobSize& size) {
          row_count * (GetRowBytes({.rank = size.rank}) + kRowMetadataBytes);
 }
 
+// Returns the bytes of Gramians, transforms and their encoded copies, except those for which
+// kProcessBaseBytes has room (journal/bugs/memory/high-rank-exceeds-limit.md).
+uint64_t EstimateMatrixBytes(const JobSize& size, uint64_t task_count) {
+  constexpr uint64_t kMatricesPerWorker = 4;
+  constexpr uint64_t kMatricesPerReplica = 8;
+  constexpr uint64_t kMatricesPerTask = 6;
+  const uint64_t matrix_count = kMatricesPerWorker +
+                                kMatricesPerReplica * size.replicas_per_worker +
+                                kMatricesPerTask * task_count;
+  const uint64_t byte_count = matrix_count * size.rank * size.rank * sizeof(float);
+  return byte_count - std::min(byte_count, kProcessBaseBytes / 2);
+}
+
 // Returns the bytes that a worker's replicas share.
 uint64_t EstimateSharedBytes(const JobSize& size) {
-  const uint64_t queue_count =
-      size.has_user_epochs
-          ? std::min(size.thread_count, GetStripeCount(size) * size.replicas_per_worker)
-          : 0;
+  const uint64_t task_count =
+      std::min(size.thread_count, GetStripeCount(size) * size.replicas_per_worker);
+  const uint64_t queue_count = size.has_user_epochs ? task_count : 0;
   const uint64_t queue_bytes =
       queue_count *
       EstimatePlayQueueBytes(size.rating_count / size.grid_size, size.user_count / size.grid_size);
@@ -223,7 +236,7 @@ uint64_t EstimateSharedBytes(const JobSize& size) {
   const uint64_t idle_bytes =
       EstimateTransitBytes(size, std::min(GetShare(size, size.rating_count), size.item_count)) / 2 *
       size.replicas_per_worker;
-  return EstimateCoreBytes(size) +
+  return EstimateCoreBytes(size) + EstimateMatrixBytes(size, task_count) +
          std::max(queue_bytes, ranking_bytes - std::min(ranking_bytes, idle_bytes));
 }
 

@@ -619,7 +619,7 @@ TEST(IngestTest, RefusesJobThatExceedsMemoryLimit) {
   EXPECT_LE(source->read_count, 20);
   spec.memory_limit_bytes = 10'000'000;  // Enough for the ratings, but not for the rows.
   ExpectFailure(spec, ErrorCode::kResourceExhausted, "MiB per worker");
-  spec.memory_limit_bytes = 60'000'000;
+  spec.memory_limit_bytes = 120'000'000;  // Half of it is for matrices of 1024 x 1024.
   EXPECT_EQ(RunIngest(spec).summary.input_row_count, 50000);
   spec.replicas_per_worker = 3;
   EXPECT_EQ(RunIngest(spec).summary.input_row_count, 50000);  // Two are only a reserve.

@@ -107,6 +107,15 @@ TEST(MemoryEstimateTest, CoversMeasuredPeaksOfIngest) {
 }
 
 // A warm, compared job of plays after two crashes, measured likewise.
+TEST(MemoryEstimateTest, CoversTheMeasuredPeakOfASmallJobAtRank1024) {
+  JobSize size = GetJobSize(
+      {.grid_size = 96, .training_count = 71'608, .user_count = 4000, .item_count = 1000},
+      {.objective = Objective::kPlays, .rank = 1024});
+  size.worker_count = size.replicas_per_worker = 3;
+  size.thread_count = 32;
+  EXPECT_GT(EstimateWorkerMemory(size).training_bytes, uint64_t{446} << 20);
+}
+
 TEST(MemoryEstimateTest, IsCloseToMeasuredPeaksOfAComparison) {
   for (const auto& [rank, thread_count, peak_bytes] :
        {std::tuple(16U, 2, 450e6), {128U, 8, 915e6}}) {
