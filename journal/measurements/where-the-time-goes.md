@@ -154,3 +154,8 @@ Ten shorter phases take the other 15 s. The limit of the night is about 24 s, so
 3. **Copies** to the two other replicas take 15 s, at half of the link's rate.
 
 **A night of 750M users has therefore never been measured to its end.** Its two known obstacles are fixed, and this run shows that only for eight machines, whose speeds may not have asked for another plan.
+
+## The brief's night
+
+**Questions.** How long does the night of 400M users take after the changes of 0.7.0, against release 0.6.0 on the same machines, and at what NDCG? What do two crashes and a pause add?
+Only 64 machines have its links, its tails and its long tail of items.
