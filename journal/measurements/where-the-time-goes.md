@@ -157,5 +157,80 @@ Ten shorter phases take the other 15 s. The limit of the night is about 24 s, so
 
 ## The brief's night
 
-**Questions.** How long does the night of 400M users take after the changes of 0.7.0, against release 0.6.0 on the same machines, and at what NDCG? What do two crashes and a pause add?
-Only 64 machines have its links, its tails and its long tail of items.
+64 workers of 8 cores and five meta nodes; 27.0B pairs of 400M users and 64M items. The older version was deleted before each night, for space. Each figure is one run.
+
+    log=synthetic:users=400000000,items=60000000,days=35,first_day=2027-01-01,seed=SEED
+    dsgd submit $log --model music --objective plays --time-column day --half-life 14d --refit --max-regression 0.05 --warm-start music \
+      --since DAY --until DAY+28 --validation-after DAY+27 --user-groups $log,split=groups --min-item-pairs 2 --keep-versions 2 --wait
+
+### Release 0.6.0
+
+With seed 907, the cold job took 398 s, and the next nights **250** and 277 s. The limits of the phases add up to 45 s. The cores were idle for 57% of the second night, and the waits from the median worker to the last added up to 92 s.
+
+| Phase | Limit | 50% | 90% | Last | Compute | Network | Steal | Link | Disk | Wait | GB received | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Read the new day and the cache | 1.6 | 7.9 | 9.9 | 12.7 | 26 | 13 | 13 | 36 | 0 | 11 | 0.65 | 4.5 s of steal |
+| Merge | 1.3 | 6.1 | 8.4 | 10.5 | 58 | 6 | 5 | 0 | 0 | 31 | 0 | 3.5 s of steal |
+| Offer item ids | 0.5 | 1.3 | 2.3 | 3.0 | 44 | 10 | 9 | 18 | 0 | 20 | 0.16 | 1.5 s of steal |
+| Count item pairs | | 2.4 | 3.3 | 4.8 | 37 | 9 | 5 | 1 | 0 | 48 | 0.06 | 1.5 s of steal |
+| List items | 0.6 | 1.5 | 2.3 | 3.0 | 53 | 6 | 5 | 1 | 0 | 35 | 0.06 | 1.5 s of steal |
+| Build stripes | 1.2 | 3.6 | 5.1 | 6.4 | 50 | 5 | 3 | 0 | 0 | 43 | 0 | 1.3 s of steal |
+| Copies to standbys | 9.6 | 15.9 | 26.6 | 30.9 | 6 | 21 | 11 | 39 | 0 | 23 | 3.84 | 13.7 s of steal |
+| Initialization | 0.5 | 1.1 | 2.0 | 9.3 | 33 | 10 | 4 | 0 | 39 | 13 | 0 | 4.8 s of steal |
+| User epoch 1 | 5.4 | 14.8 | 18.6 | 30.0 | 47 | 13 | 8 | 19 | 0 | 13 | 2.17 | 13.4 s of steal |
+| Item epoch 2 | 5.5 | 23.3 | 23.6 | 24.1 | 34 | 13 | 13 | 29 | 0 | 11 | 2.21 | All end together |
+| User epoch 3 | 5.4 | 14.9 | 17.6 | 25.6 | 50 | 16 | 7 | 16 | 0 | 11 | 2.17 | 11.0 s of steal, on another machine |
+| Item epoch 4 | 6.8 | 25.8 | 26.1 | 26.3 | 31 | 14 | 12 | 31 | 0 | 12 | 2.73 | All end together |
+| User epoch 5 | 3.8 | 13.4 | 18.1 | 23.7 | 49 | 13 | 6 | 13 | 0 | 19 | 1.52 | 8.5 s of steal, on a third |
+| Commit | 2.7 | 0.5 | 9.2 | 14.7 | 1 | 4 | 4 | 7 | 27 | 56 | 0.53 | Slow disks |
+
+### After the changes of 0.7.0
+
+**Questions.** How long does that night take now, against release 0.6.0 on the same machines, and at what NDCG? What do two crashes and a pause add? Only 64 machines have its links, its tails and its long tail of items.
+
+Commit 4f557bfa ran first, and then 0.6.0, both with seed 947. The budget allowed no alternation. **These machines had 1 to 4% of steal, against up to 13% above, and no slow disk**, so they show little of what late replicas and the new commit gain.
+The workers were restarted before each second night. Both cold jobs were built to rank 87,000 users in place of 32,768.
+
+| Job | Seconds | Ingest | Training | Commit | NDCG@10 | Light users | Peak GB |
+|---|---|---|---|---|---|---|---|
+| Cold, 0.6.0 | 300 | 176 | 118 | 6.0 | .01003 | .0050 | 19.0 |
+| Cold | 235 | 166 | 63 | 5.5 | .01033 | .0053 | 17.1 |
+| Second night, 0.6.0 | 208 | 87 | 120 | 0.6 | .01025 | .0055 | 20.8 |
+| **Second night** | **140** | 72 | 66 | 1.6 | .01040 | .0052 | 19.4 |
+| **Third night** | **122** | 57 | 65 | 0.5 | .01012 | .0056 | 19.2 |
+| Fourth night, with faults | Stopped after 260 | 184 | | | | | 27.3 |
+
+The 16 markets had 0.91 to 1.25 of 0.6.0's NDCG@10 in the cold job, and 0.91 to 1.24 in the night; their samples are small. Every job chose the trend exponent 0.
+
+The third night follows. It needs fewer bytes, so its limits add up to 31 s with the shards, and **it takes four times its limit**. A late worker finishes a user epoch during the next pass, so its time can exceed the phase's.
+
+| Phase | Seconds | Limit | 50% | 90% | Last | Compute | Network | Steal | Link | Disk | Wait | GB received | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Read the new day and the cache | 10.0 | 1.4 | 5.5 | 6.3 | 8.5 | 31 | 25 | 2 | 24 | 1 | 17 | 0.54 | More system time |
+| Merge | 7.5 | 1.3 | 4.9 | 5.6 | 7.4 | 74 | 4 | 0 | 0 | 0 | 20 | 0 | Machine A computes 1.5 times as long |
+| Offer item ids | 2.0 | 0.5 | 1.2 | 1.4 | 1.9 | 62 | 15 | 2 | 8 | 0 | 14 | 0.16 | Machine A |
+| Drop rare items | 1.6 | | 0.9 | 1.1 | 1.6 | 66 | 2 | 0 | 0 | 0 | 31 | 0 | Machine A |
+| List items | 2.2 | 0.6 | 1.3 | 1.5 | 2.1 | 53 | 21 | 1 | 2 | 0 | 24 | 0.06 | Machine A |
+| Build stripes, and send their blocks | 9.0 | 2.5 | 5.1 | 6.2 | 8.7 | 41 | 18 | 3 | 16 | 0 | 22 | 1.00 | Machine A |
+| Copies to standbys | 20.5 | 6.4 | 11.3 | 13.6 | 20.5 | 9 | 41 | 1 | 35 | 0 | 13 | 2.54 | Waiting for a link, without steal |
+| Initialization | 1.1 | 0.5 | 1.0 | 1.2 | 1.4 | 36 | 21 | 0 | 0 | 22 | 19 | 0 | Machine B computes 1.7 times as long |
+| User epoch 1 | 5.0 | 2.0 | 4.3 | 5.2 | 7.0 | 58 | 20 | 1 | 6 | 8 | 7 | 0.13 | Late; nobody waited |
+| Item epoch 2 | 15.3 | 2.2 | 13.7 | 14.9 | 15.3 | 40 | 14 | 1 | 26 | 0 | 18 | 0.89 | All end together |
+| User epoch 3 | 7.3 | 2.3 | 6.6 | 7.7 | 10.1 | 60 | 11 | 2 | 9 | 0 | 18 | 0.37 | Machine B, late |
+| Item epoch 4 | 17.8 | 6.0 | 16.8 | 17.0 | 17.8 | 40 | 21 | 2 | 31 | 0 | 5 | 2.41 | All end together |
+| User epoch 5 | 8.3 | 2.2 | 6.7 | 7.9 | 10.3 | 61 | 15 | 2 | 5 | 0 | 17 | 0.35 | Machine A, late |
+
+Validation, the rotation, the gate, writing the shards and the short rounds take the other 14 s. A worker receives 8.6 GB, in place of 16.3.
+
+**What stands in the way.**
+
+1. **The copies,** at 20 to 30 s. The median worker needs 11 s for its 2.5 GB, and the same pair of neighbours was last in every job without faults: [two hosts exchange about 125 MB/s](links-of-a-night.md) or less, and a segment has only two other holders.
+   No pass may train before them (P4). Blocks are three quarters of the bytes.
+2. **Item epochs,** at 33 s. They compute for 114 and 131 core-ns per pair, against 45 to 56 in the kernel's benchmark, and the profile is flat. The first moves only 58 MB/s, and its cores still idle for 44%:
+   P4's window holds under a core-second of work per worker, which probably cannot cover the queues of loaded links. That was not traced.
+3. **Every round of ingest waits for the slowest processor.** The last worker adds 11 s to those six rounds, and one machine was last in five. Segments follow the learned speeds only when that repays moving the caches.
+4. **New pages** cost a worker about 65 core-seconds per night after a restart (`perf` on 32 machines). The second night's read took 14 s, and the third's 10.
+
+**The night with faults missed its aim of 20%.** A worker was killed for good after the read. The 70 s between the jobs had given it no usable copy of its cache; the one disk that we inspected held stored segments and had 11 GB free.
+The job waited 45 s for it, and then read all days for its slot, so the read took 120 s. Moving that slot's segment away from the worker that ran two, and the copies, took 39 s more. A second crash and a pause of 30 s fell into the first item epoch, which took 33 s, and the second took 24.
+The job had reached its last user epoch when our time limit ended the run, so no digest was compared.
