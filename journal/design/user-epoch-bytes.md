@@ -17,6 +17,7 @@ A rare item is short because the penalty on all pairs is the same for all items,
 | Generated pairs, 214M, with a ratio of 3 | 14%, 31% | 65%, 77% |
 | The benchmark's shape of 25B pairs, with assumed norms | 6% | About 60% |
 
+The figures here precede [a fix](../bugs/model/sampled-items-degrade-light-markets.md) that lowered the ratio to 0.5 before the last epoch.
 Before the last epoch, sparse users read all items, since their self weights cancel an item's row and not its sample. A sketch is a hash of the item's random row, so nights with one seed start alike.
 A code from the item's index would need no bytes at all, but would change every night.
 

@@ -327,10 +327,13 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
     solver.slices_tail_items = is_short && epoch_count == 1 && schedule.epochs_planned() >= 4 &&
                                options.early_stopping_epochs == 0;
     if (solver.slices_tail_items) solver.tail_error_share = 0.15F;
-    // journal/design/user-epoch-bytes.md. Self weights cancel an item's own row, and not its
-    // sample.
-    constexpr float kMinItemNormRatio = 2;
-    if (is_last || !HasSparseUsers(summary)) solver.min_item_norm_ratio = kMinItemNormRatio;
+    // journal/bugs/model/sampled-items-degrade-light-markets.md. A later item epoch amplifies the
+    // sampling error too, and self weights cancel an item's own row, and not its sample.
+    constexpr float kLastMinItemNormRatio = 2;
+    constexpr float kEarlyMinItemNormRatio = 0.5F;
+    if (is_last || !HasSparseUsers(summary)) {
+      solver.min_item_norm_ratio = is_last ? kLastMinItemNormRatio : kEarlyMinItemNormRatio;
+    }
     if (is_short && epoch_count == 0) solver.sketch_norm = kInitialNorm * solver.fixed_scale;
   }
   return {.solver = std::move(solver)};
