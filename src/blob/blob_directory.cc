@@ -352,6 +352,13 @@ void BlobDirectory::ReleaseRetainedBlobs(const std::vector<Digest>& digests) {
   state_->GetReferences().ReleaseRetainedBlobs(digests);
 }
 
+bool BlobDirectory::MayHaveRetainedCopies(const std::vector<Digest>& digests) const {
+  return !IsSettled() || std::ranges::any_of(digests, [this](const Digest& digest) {
+    const BlobEntry* blob = state_->GetIndex().FindBlob(digest);
+    return blob != nullptr && std::ranges::any_of(blob->copies, &ReportedCopy::is_retained);
+  });
+}
+
 bool BlobDirectory::HasReferencedCopies(const std::string& node_name) const {
   const BlobIndex::Inventory& inventory = state_->GetIndex().GetInventory(node_name);
   return !inventory.is_complete || state_->GetIndex().HasQueuedReviews() ||

@@ -46,6 +46,8 @@ class BlobDirectory {
   // A blob that a node retains (CatalogBinding) has a version's reference, unless a version has
   // referenced it in this term or it is among `digests`, whose version the catalog has deleted.
   void ReleaseRetainedBlobs(const std::vector<Digest>& digests);
+  // Whether a live node retains one of `digests`, or the directory is not settled.
+  bool MayHaveRetainedCopies(const std::vector<Digest>& digests) const;
   // Makes the version references that have just ended not count as such a release.
   void KeepRetainedBlobs(const std::vector<Digest>& digests);
   // Until the returned handle is released, the repair of versions' shards that still have two

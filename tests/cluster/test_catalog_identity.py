@@ -430,6 +430,26 @@ def test_a_node_without_a_valid_catalog_file_keeps_only_unknown_shards(create_cl
         assert unknown_blob.exists()
 
 
+def test_the_next_leader_deletes_the_retained_shards_of_a_deleted_version(create_cluster, tmp_path):
+    cluster = create_cluster()
+    with cluster:
+        cluster.run_job(1)
+    (cluster.get_data_directory("worker-0") / "catalog").unlink()
+
+    def is_manifest_deleted():
+        cluster.run("cluster", "backup", "--output", tmp_path / "backup")
+        records = json.loads((tmp_path / "backup").read_text())["records"]
+        return not any(key.startswith("catalog/versions/m/") for key in records)
+
+    with cluster:
+        assert not is_manifest_deleted()
+        cluster.run("model", "delete", "m", "--version", 1)
+        wait_until(is_manifest_deleted, "the deletion of the manifest")
+        cluster.kill("meta-0")  # The leader deletes shards 3 s after their manifest.
+        cluster.restart_node("meta-0")
+        wait_until(lambda: not cluster.list_worker_blobs(), "the deletion of the shards")
+
+
 @pytest.mark.parametrize("archive_name", ["format-1", "format-2", "format-3", "format-4"])
 def test_directories_of_earlier_releases_are_adopted(create_cluster, tmp_path, archive_name):
     stored = tmp_path / "stored"

@@ -569,7 +569,9 @@ void VersionCatalog::DeleteExpiredRecords() {
     deleted_blob_count += digests.size();
     const bool is_release_outdated =
         models_.at(version.first).at(version.second).is_release_outdated;
-    if (version.second <= version_floor_ && !is_release_outdated) {
+    // Without a record, the next leader would take a retained copy for that of a lost version.
+    if ((version.second <= version_floor_ || blobs_.MayHaveRetainedCopies(digests)) &&
+        !is_release_outdated) {
       blobs_.ReleaseRetainedBlobs(digests);
       writes.push_back(EncodeReleasedBlobs(version, digests, version_floor_));
     }
