@@ -265,6 +265,21 @@ def test_a_new_item_with_only_large_weights_is_fitted(tmp_path):
     assert run_dsgd_json("evaluate", tmp_path / "model", "--test", test)["rmse"] < 0.3
 
 
+@pytest.mark.parametrize("repeats_pairs", [False, True])
+def test_a_refit_accepts_ratings_whose_decay_underflows(tmp_path, repeats_pairs):
+    rows = add_times(create_ratings()[0].drop_duplicates(PAIR), 10)
+    is_old = rows["user_id"] == rows["user_id"].iloc[0]
+    new_rows = rows[is_old].head(2).assign(time=START + pd.Timedelta(days=9))
+    old_rows = rows[is_old] if repeats_pairs else rows[is_old].iloc[2:]
+    options = ["--time-column=time", "--validation-after=2026-03-09", "--half-life=1d", "--refit"]
+    digests = set()
+    for age_days in (320, 1600):  # 2^-1075 is 0 as a float64.
+        aged_rows = old_rows.assign(time=START - pd.Timedelta(days=age_days))
+        source = write_rows(pd.concat([aged_rows, new_rows, rows[~is_old]]), tmp_path / "rows")
+        digests.add(train(source, *options)["digest"])
+    assert len(digests) == 1
+
+
 def test_ratings_of_equal_age_give_the_model_without_a_half_life(tmp_path):
     source = write_rows(create_ratings()[0].assign(time=START), tmp_path / "rows")
     options = ["--time-column=time", "--validation-fraction=0.1"]

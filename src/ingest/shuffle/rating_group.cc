@@ -88,9 +88,8 @@ class GroupBuilder {
     }
     const std::span training(training_.data(), training_end_);
     if (rules_.has_rating_weights) {
-      const double end_factor = rules_.era_scales->ComputeEndFactor(user_scale_);
-      AttachUserWeights(training, decays_, end_factor);
-      AttachUserWeights(refit_, refit_decays_, end_factor);
+      AttachUserWeights(training, decays_, rules_.era_scales->ComputeEndFactor(training_scale_));
+      AttachUserWeights(refit_, refit_decays_, rules_.era_scales->ComputeEndFactor(user_scale_));
     }
     if (!training.empty() || !added_.empty()) group_.active_users.push_back(user);
     std::ranges::copy(training, group_.training.AddUser(user, training.size()).begin());
@@ -101,6 +100,9 @@ class GroupBuilder {
 
  private:
   static bool IsHeldOut(uint32_t logged_item) { return logged_item % 2 != 0; }
+  static bool IsHeldOutSum(const PairSum& sum) {
+    return IsHeldOut(sum.item) || (sum.series & kValidationSeries) != 0;
+  }
 
   // Appends the user's traits, and returns the other rows.
   std::span<const LoggedRow> ReadTraits(std::span<const LoggedRow> rows) {
@@ -125,12 +127,12 @@ class GroupBuilder {
     return pair_rows_;
   }
 
-  // Held-out rows must not lift a user above the floor of the decay before they are trained.
+  // Held-out rows must not lift a user above the floor of the decay before they are trained,
+  // nor make the weights of much older ratings underflow.
   EraScales::UserScale ComputeTrainingScale(std::span<const PairSum> sums) {
-    if (!has_refit_rows_ || rules_.has_rating_weights) return user_scale_;
-    return rules_.era_scales->ComputeUserScale(sums, [](const PairSum& sum) {
-      return IsHeldOut(sum.item) || (sum.series & kValidationSeries) != 0;
-    });
+    if (!has_refit_rows_) return user_scale_;
+    return rules_.has_rating_weights ? rules_.era_scales->ComputeRelativeScale(sums, IsHeldOutSum)
+                                     : rules_.era_scales->ComputeUserScale(sums, IsHeldOutSum);
   }
 
   void AddInputPair(uint32_t logged_item, float value, ValueKind age) {
@@ -188,7 +190,7 @@ class GroupBuilder {
                     input.weight + validation.weight},
                    input.has_rows);
       if (rules_.has_rating_weights)
-        refit_decays_.push_back(SumDecays(sums, /*excluded_series=*/0));
+        refit_decays_.push_back(SumDecays(sums, /*excluded_series=*/0, user_scale_));
     }
     group_.input_pair_count += input.has_rows ? 1 : 0;
     if (validation.has_rows && (!input.has_rows || IsHeldOut(item))) {
@@ -200,11 +202,16 @@ class GroupBuilder {
       if (neutral.has_rows && value != 0) AddValidationPair(item, 0);
       return AddValidationPair(item, value);
     }
-    if (is_rescaled && !IsHeldOut(item)) input = SumRoles(sums, training_scale_).input;
+    if (rules_.has_rating_weights) {
+      if (validation.has_rows)
+        input = SumRoles(sums, rules_.era_scales->ComputeRelativeScale(sums, IsHeldOutSum)).input;
+    } else if (is_rescaled && !IsHeldOut(item)) {
+      input = SumRoles(sums, training_scale_).input;
+    }
     AddInputPair(item, MergeSums(item, input), sums_values_ ? input.age : ValueKind{kWholeRow});
     group_.overlapping_validation_pair_count += validation.has_rows ? 1 : 0;
     if (rules_.has_rating_weights && !IsHeldOut(item))
-      decays_.push_back(SumDecays(sums, kValidationSeries));
+      decays_.push_back(SumDecays(sums, kValidationSeries, training_scale_));
   }
 
   // It gives the result of AddPair for each.
@@ -240,11 +247,12 @@ class GroupBuilder {
     if (!has_input_rows || IsHeldOut(logged_item)) added_.push_back(refit_.back());
   }
 
-  double SumDecays(std::span<const PairSum> sums, ValueKind excluded_series) const {
+  double SumDecays(std::span<const PairSum> sums, ValueKind excluded_series,
+                   const EraScales::UserScale& scale) const {
     double weight = 0;
     for (const PairSum& sum : sums) {
       if ((sum.series & excluded_series) != 0) continue;
-      weight += sum.weight.GetValue() * ComputeScale(sum.series, user_scale_);
+      weight += sum.weight.GetValue() * ComputeScale(sum.series, scale);
     }
     return weight;
   }

@@ -84,9 +84,11 @@ EraScales::UserScale EraScales::ComputeUserScale(std::span<const PairSum> sums,
   return user;
 }
 
-EraScales::UserScale EraScales::ComputeRelativeScale(std::span<const PairSum> sums) const {
+EraScales::UserScale EraScales::ComputeRelativeScale(std::span<const PairSum> sums,
+                                                     bool (*is_ignored)(const PairSum&)) const {
   uint32_t age = kEraMask;
   for (const PairSum& sum : sums) {
+    if (is_ignored != nullptr && is_ignored(sum)) continue;
     if ((sum.series & kDecayedSeries) != 0) age = std::min(age, GetAge(sum.series).value_or(0));
   }
   return {age, age == 0 ? end_scale_ : 1};

@@ -53,7 +53,8 @@ class EraScales {
   UserScale ComputeUserScale(std::span<const PairSum> sums,
                              bool (*is_ignored)(const PairSum&) = nullptr) const;
   // Returns a scale that keeps the ratios of `sums` and at which the newest does not underflow.
-  UserScale ComputeRelativeScale(std::span<const PairSum> sums) const;
+  UserScale ComputeRelativeScale(std::span<const PairSum> sums,
+                                 bool (*is_ignored)(const PairSum&) = nullptr) const;
   // Returns the factor that takes weights at `scale` to those relative to the end of the log.
   double ComputeEndFactor(const UserScale& scale) const;
   // Returns 1 for a series without kDecayedSeries.
