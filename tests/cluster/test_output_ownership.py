@@ -390,10 +390,13 @@ def test_a_ranking_table_is_not_completed_from_another_directory(cluster, server
     assert "other content" in run_dsgd(*command, tmp_path / "1/train", expected_exit_code=1).stderr
 
 
-def test_nothing_is_published_below_a_failed_network_mount(start_cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("mount_type", ["nfs4", "fuse", "gcsfuse", "virtiofs"])
+def test_nothing_is_published_below_a_failed_network_mount(
+    start_cluster, tmp_path, monkeypatch, mount_type
+):
     (tmp_path / "share").mkdir()
     (tmp_path / "link").symlink_to("share")
-    table = f"server:/models {tmp_path}/link/ nfs4 nofail 0 0\n"
+    table = f"server:/models {tmp_path}/link/ {mount_type} nofail 0 0\n"
     (tmp_path / "fstab").write_text(f"{table}/dev/absent {tmp_path} auto nofail 0 0\n")
     monkeypatch.setenv("LD_PRELOAD", build_preload_library("mount_table", tmp_path))
     monkeypatch.setenv("MOUNT_TABLE_FILE", str(tmp_path / "fstab"))

@@ -11,6 +11,9 @@
 | Refuse a root that lacks the `latest.json` of an earlier publication | It misses the first one and fixed locations, and refuses a root that was emptied on purpose |
 | Remember each allowed root's file system | A node that first starts without the mount learns the wrong one, and a planned change needs a reset |
 
+**A gap.** An independent tester (a language model) found that the types `fuse`, `gcsfuse` and `virtiofs` did not count. The list now has them and four similar ones.
+Counting every entry without `noauto` would refuse the absent local disks above. Any other type needs `_netdev`.
+
 **What remains.** A mount by hand or by a systemd unit leaves no evidence in that file. A test cannot tell its mount point from any directory, so there is no expected failure.
 
 **Test.** `test_nothing_is_published_below_a_failed_network_mount`, with a replaced table. No real mount was failed.

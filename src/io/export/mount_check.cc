@@ -21,10 +21,12 @@ constexpr const char* kConfiguredMountsPath = "/etc/fstab";
 // Machine images often list local disks that an instance lacks, so those do not count.
 bool IsNetworkMount(const mntent& entry) {
   constexpr auto kTypePrefixes = std::to_array<std::string_view>(
-      {"nfs", "cifs", "smb", "efs", "ceph", "glusterfs", "lustre", "beegfs", "gpfs", "fuse."});
+      {"nfs", "cifs", "smb", "efs", "ceph", "glusterfs", "lustre", "beegfs", "gpfs", "fuse",
+       "gcsfuse", "blobfuse", "s3fs", "davfs", "virtiofs", "9p"});
+  const std::string_view type = entry.mnt_type;
   return hasmntopt(&entry, "_netdev") != nullptr ||
          std::ranges::any_of(kTypePrefixes, [&](std::string_view prefix) {
-           return std::string_view(entry.mnt_type).starts_with(prefix);
+           return type.starts_with(prefix) && type != "fuseblk";
          });
 }
 
