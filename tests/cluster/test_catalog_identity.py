@@ -446,7 +446,7 @@ def test_the_next_leader_deletes_the_retained_shards_of_a_deleted_version(create
         cluster.run("model", "delete", "m", "--version", 1)
         wait_until(is_manifest_deleted, "the deletion of the manifest")
         cluster.kill("meta-0")  # The leader deletes shards 3 s after their manifest.
-        cluster.restart_node("meta-0")
+        cluster.start_nodes("meta-0")
         wait_until(lambda: not cluster.list_worker_blobs(), "the deletion of the shards")
 
 
