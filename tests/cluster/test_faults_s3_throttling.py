@@ -6,6 +6,7 @@ import threading
 import time
 
 import pytest
+from support.local_cluster import wait_until
 from support.s3_server import make_error_reply, run_proxy, s3_server  # noqa: F401
 
 THROTTLING_SECONDS = 36  # A read hangs after 30 s without progress.
@@ -37,15 +38,20 @@ def test_a_job_outlasts_throttling(s3_server, start_cluster, monkeypatch, thrott
 @pytest.mark.parametrize("body_byte_count", [None, 200], ids=["before-headers", "within-body"])
 def test_a_stalled_request_is_retried(s3_server, start_cluster, monkeypatch, body_byte_count):  # noqa: F811
     prefix = f"stalled-{body_byte_count}"
-    s3_server.put_object(
-        f"{prefix}/a.csv", b"user_id,item_id,value\n" + b"1,1,3\n1,2,4\n2,1,5\n" * 40
-    )
+    rows = "".join(f"{index // 3},{index % 3},{1 + index % 5}\n" for index in range(120))
+    s3_server.put_object(f"{prefix}/a.csv", f"user_id,item_id,value\n{rows}".encode())
     first_read_lock = threading.Lock()
+    is_first_read_closed = threading.Event()
+    concurrent_requests = []
 
     def stall_first_read(request, forward):
         reply = forward()
         is_read = request.command == "GET" and "list-type" not in request.path
-        if not is_read or not first_read_lock.acquire(blocking=False):
+        if not is_read:
+            return reply
+        if not first_read_lock.acquire(blocking=False):
+            if not is_first_read_closed.wait(timeout=10):
+                concurrent_requests.append(request.path)
             return reply
         with contextlib.suppress(OSError):
             if body_byte_count:
@@ -56,12 +62,22 @@ def test_a_stalled_request_is_retried(s3_server, start_cluster, monkeypatch, bod
                     request.wfile.write(reply[offset : offset + 10])
                     time.sleep(1)
             request.rfile.read(1)
+        is_first_read_closed.set()
         return b""
 
-    with run_proxy(s3_server, lambda method, path: None, relay=stall_first_read) as environment:
-        for name, value in environment.items():
-            monkeypatch.setenv(name, value)
-        cluster = start_cluster(1, "--meta-nodes=1")
-        cluster.run("submit", f"s3://{s3_server.bucket}/{prefix}", "--model=m", "--wait")
-        cluster.stop()
-    assert first_read_lock.locked()
+    def run_job_with_stall():
+        """Returns the status, or None if a missed heartbeat has restarted the read."""
+        is_first_read_closed.clear()
+        concurrent_requests.clear()
+        with run_proxy(s3_server, lambda method, path: None, relay=stall_first_read) as environment:
+            for name, value in environment.items():
+                monkeypatch.setenv(name, value)
+            cluster = start_cluster(1, "--meta-nodes=1")
+            location = f"s3://{s3_server.bucket}/{prefix}"
+            status = cluster.run_json("submit", location, "--model=m", "--wait")
+            cluster.stop()
+        first_read_lock.release()  # It raises unless a read has stalled.
+        return None if concurrent_requests else status
+
+    status = wait_until(run_job_with_stall, "a job without a restart", timeout=600)
+    assert status["rating_count"] == 120

@@ -268,7 +268,7 @@ def test_the_cache_follows_restarts_damage_and_other_workers(cluster, run_night,
         wait_for_snapshot_copies(cluster)
         name, copy_holder = f"worker-{first_day}", f"worker-{(first_day + 1) % 4}"
         names = [name] if first_day == 2 else [name, copy_holder]
-        cluster.kill(*cluster.list_workers())
+        cluster.kill(*names)
         for holder in names:
             for part in list_cache_files(cluster, holder, "0"):
                 part.write_bytes(damage(part.read_bytes()))
@@ -354,4 +354,4 @@ def test_a_job_whose_rows_crowd_one_worker_ingests_again_without_the_cache(start
     job[0] = write_log(tmp_path / "small")
     cluster.run("submit", *job, "--model=m", "--max-shrinkage=1", "--allow-empty-days", "--wait")
     status = cluster.run_json("submit", *job, "--model=m", "--min-user-pairs=2", "--wait")
-    assert status["dataset"]["reused_partition_count"] == DAY_COUNT
+    assert (status["attempt"], status["dataset"]["reused_partition_count"]) == (1, DAY_COUNT)

@@ -570,7 +570,11 @@ void TraceChecker::ObserveChange(const StoreChange& change) {
                   "the stored progress has {} bytes", state.progress_json().size());
   if (history_.IsTraining()) last_training_state_ = state;
   CheckNewStandbys(previous.placement(), state);
-  if (!IsBeforeTraining(state)) CheckCommittedPasses(change);
+  if (IsBeforeTraining(state)) {
+    record_.Require(change.epochs.empty(), "P3: a ledger is written outside the training");
+  } else {
+    CheckCommittedPasses(change);
+  }
   if (state.checkpoint().pass() > previous.checkpoint().pass()) record_.CountPath("checkpoint");
   if (state.phase() == RunState::WAITING && previous.phase() != RunState::WAITING)
     CheckRestart(previous);
