@@ -101,7 +101,7 @@ SortedIdTable::SortedIdTable(std::vector<Buffer> chunks, uint32_t index_limit, u
   has_text_ = has_text;
   RunParallelFor(executor, chunks_.size(), [&](size_t number) {
     const uint32_t* const prefixes = hash_prefixes_.data();
-    RequireValid(std::is_sorted(prefixes + std::max<size_t>(offsets[number], 1) - 1,
+    RequireValid(std::is_sorted(prefixes + (std::max<size_t>(offsets[number], 1) - 1),
                                 prefixes + offsets[number + 1]),
                  kChunkSubject, "order");
   });
