@@ -2,7 +2,7 @@
 
 **Problem.** The three user epochs took 79 s of a night of 250 s. Each worker received 2.2 GB per epoch, nearly all of it rows of rare items, and computed for 56 ns per pair and replica.
 
-**Decision.** Both changes apply only to compact items.
+**Decision.** Samples apply only to compact items, and sketches [to both precisions](../bugs/model/signs-change-every-night.md#a-change-of-precision-or-release).
 
 | Epoch | Change | Why it loses nothing |
 |---|---|---|

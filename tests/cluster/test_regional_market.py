@@ -43,8 +43,12 @@ def test_markets_beside_200_million_plays_get_their_own_tracks(tmp_path, options
     assert own_shares.loc[3] >= 0.4  # Each of its tracks has 1 in 800 of its users.
 
 
-def test_rounded_random_items_give_a_cluster_the_same_model(shared_cluster, tmp_path):
-    job = ["synthetic:ratings=1000000", "--objective=plays", "--rank=100", "--epochs=5"]
-    job.append("--item-precision=compact")
-    status = shared_cluster.run_json("submit", *job, "--model=rounded-items", "--wait")
+@pytest.mark.parametrize("precision", ["compact", "full"])
+@pytest.mark.parametrize(("rating_count", "rank"), [(500_000, 24), (1_000_000, 100)])
+def test_rounded_random_items_give_a_cluster_the_same_model(
+    shared_cluster, tmp_path, rating_count, rank, precision
+):
+    job = [f"synthetic:ratings={rating_count}", "--objective=plays", f"--rank={rank}", "--epochs=5"]
+    job.append(f"--item-precision={precision}")
+    status = shared_cluster.run_json("submit", *job, f"--model={precision}-{rank}", "--wait")
     assert status["digest"] == run_dsgd_json("train", *job, "--output", tmp_path)["digest"]

@@ -4,6 +4,7 @@ import shutil
 
 import numpy as np
 import pandas as pd
+import pytest
 from support.local_cluster import run_dsgd_json, wait_until
 
 JOB = ["synthetic:ratings=300000", "--objective=plays", "--rank=256", "--epochs=20"]
@@ -23,11 +24,18 @@ def test_no_rotation_is_closer(tmp_path):
     assert np.linalg.norm(new - old) < 1.01 * np.linalg.norm(new @ left @ right - old)
 
 
-def test_five_compact_epochs_keep_the_directions_of_the_previous_night(tmp_path):
+@pytest.mark.parametrize(
+    ("old_precision", "new_precision"),
+    [("compact", "compact"), ("full", "compact"), ("compact", "full")],
+)
+def test_five_epochs_keep_the_directions_of_the_previous_night(
+    tmp_path, old_precision, new_precision
+):
     log = "synthetic:users=30000,items=60000,days=29,first_day=2027-01-01"
     job = [log, "--objective=plays", "--time-column=day", "--rank=32", "--epochs=5"]
-    job.append("--item-precision=compact")
-    run_dsgd_json("train", *job, "--until=2027-01-29", "--output", tmp_path / "old")
+    old_options = ["--until=2027-01-29", f"--item-precision={old_precision}"]
+    run_dsgd_json("train", *job, *old_options, "--output", tmp_path / "old")
+    job.append(f"--item-precision={new_precision}")
     job += ["--since=2027-01-02", "--warm-start", tmp_path / "old"]
     run_dsgd_json("train", *job, "--output", tmp_path / "new")
     tables = [pd.read_parquet(tmp_path / name / "items.parquet") for name in ("old", "new")]

@@ -6,4 +6,4 @@
 
 **Fix.** A sketch is a hash of the row before any change of basis. The cosine is .96, and .99 for the 10,000 longest items (0.6.0: .96).
 
-**Test.** `test_five_compact_epochs_keep_the_directions_of_the_previous_night` in `tests/cluster/test_warm_start_rotation.py`.
+**Test.** `test_five_epochs_keep_the_directions_of_the_previous_night` in `tests/cluster/test_warm_start_rotation.py`.

@@ -70,7 +70,7 @@ struct SolverParameters {
   uint32_t min_item_width = 2;
   // It reads only a sample of the items that are shorter than this multiple of the prior.
   float min_item_norm_ratio = 0;
-  // Positive if the compact items are random. The epoch then replaces them by sketches of this norm
+  // Positive if the items are random. The epoch then replaces them by sketches of this norm
   // (model/epochs/users/item_sketch.h).
   float sketch_norm = 0;
 

@@ -317,6 +317,8 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
     PlanSelfWeights(summary, schedule, *options.regularization / GetDefaultRegularization(summary),
                     solver);
   }
+  // Both precisions start from the same rows, so that embeddings stay comparable between them.
+  if (is_short && epoch_count == 0) solver.sketch_norm = kInitialNorm * solver.fixed_scale;
   if (options.item_precision == ItemPrecision::kCompact) {
     PlanRounding(summary, alpha * static_cast<double>(summary.user_count), solver);
     // A later item epoch would find each item's rounding error in its users, and amplify it.
@@ -334,7 +336,6 @@ EpochPlan PlaysObjective::PlanEpoch(const TrainingOptions& options, const Datase
     if (is_last || !HasSparseUsers(summary)) {
       solver.min_item_norm_ratio = is_last ? kLastMinItemNormRatio : kEarlyMinItemNormRatio;
     }
-    if (is_short && epoch_count == 0) solver.sketch_norm = kInitialNorm * solver.fixed_scale;
   }
   return {.solver = std::move(solver)};
 }

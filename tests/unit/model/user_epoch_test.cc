@@ -395,11 +395,20 @@ TEST_F(UserEpochTest, SketchesTakeTwoBytesAndAreValidated) {
 }
 
 TEST_F(UserEpochTest, UserWithAStepThatIsNotFiniteHasDiverged) {
-  SolverParameters parameters = CreateParameters(8);
-  parameters.value_multiplier = 1e38F;
-  TestEpoch epoch(parameters, {3, 0, 5}, 20, {8});
-  const Buffer users = Buffer::CopyFrom(epoch.RunWaves(4, 1).users);
-  EXPECT_EQ(CountDivergedRows(epoch.layout, users.data(), 3), 2);
+  for (const auto& [multiplier, value] : {std::pair{1e38F, 8.0F}, {INFINITY, 1.0F}}) {
+    SolverParameters parameters = CreateParameters(8);
+    parameters.value_multiplier = multiplier;
+    TestEpoch epoch(parameters, {3, 0, 5}, 20, {value});
+    const Buffer users = Buffer::CopyFrom(epoch.RunWaves(4, 1).users);
+    for (const size_t user : {0, 2}) {
+      EXPECT_EQ(CountDivergedRows(epoch.layout, users.data() + user * epoch.layout.row_bytes, 1),
+                1);
+    }
+    // With an infinite multiplier, the weight of the user without plays is NaN.
+    if (std::isfinite(multiplier)) {
+      EXPECT_EQ(CountDivergedRows(epoch.layout, users.data(), 3), 2);
+    }
+  }
 }
 
 TEST_F(UserEpochTest, PackedSizeFollowsTheRatingCounts) {
