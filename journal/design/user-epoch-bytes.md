@@ -38,6 +38,20 @@ NDCG@10 of all users and of light ones. The event log has 1M users, 65M pairs an
 
 A night of 200M users on 32 machines received 0.07, 0.31 and 0.27 GB per worker in its user epochs. They took 5.4, 6.6 and 7.2 s with the first column below (one run).
 
+### Large weights
+
+A sum of sketches has no residual that limits a step, so with a short half-life a few recent plays dominated it. A weight is now limited to three times the mean.
+NDCG@10 over 0.6.0's in the two largest markets, with 28 days, 1M pairs, full precision and two seeds:
+
+| Half-life | No limit | 5 | **3** | 2 |
+|---|---|---|---|---|
+| 3 h | 0.82, 0.80 | 1.02, 0.95 | 1.31, 1.08 | 1.34, 0.92 |
+| 8 h | 0.98, 0.96 | 0.98, 0.98 | 1.11, 1.05 | 1.18, 1.06 |
+| 24 h | 0.99, 0.99 | 1.03, 1.01 | 1.07, 1.02 | 1.07, 1.01 |
+
+With compact items and three other seeds, the four markets at 3 h went from 0.87, 0.90, 0.93 and 0.99 to 1.30, 1.05, 0.95 and 0.99. Five logs with longer half-lives or none changed by at most 0.01 in any market.
+**Wrong guess:** small weights that round to 0. A minimum weight or a finer scale changed nothing.
+
 ## Speed
 
 `user_epoch_benchmark` with 4 waves, in CPU ns per pair on a Zen 5 machine at a load average of 50 to 75. The columns ran at the same time, twice; other moments differed by a factor of up to 2.

@@ -60,11 +60,12 @@ class UserSolver {
       const auto weight =
           static_cast<int>(GetPreference(value) * std::min(scaled_weight + 0.5F, 32767.0F));
       squared_error += weight / 32.0;
+      const int step = std::min(weight, 3 * 32);
       const Row sketch = GetRow(layout_, items.mutable_data(), item);
       const Row sums = GetRow(layout_, users.mutable_data(), user);
       for (size_t k = 0; k < layout_.rank; ++k) {
         if (sketch.factors[k] == 0) continue;
-        sums.factors[k] = AddFixed(sums.factors[k], sketch.factors[k] < 0 ? -weight : weight);
+        sums.factors[k] = AddFixed(sums.factors[k], sketch.factors[k] < 0 ? -step : step);
       }
     }
     return squared_error;

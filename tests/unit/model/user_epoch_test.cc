@@ -379,6 +379,15 @@ TEST_F(UserEpochTest, SketchedUsersAreCloseToDoublePrecision) {
   }
 }
 
+TEST_F(UserEpochTest, WeightsOfSketchesAreLimitedToThreeTimesTheMean) {
+  const auto solve_users = [](float value) {
+    TestEpoch epoch(CreateSketchParameters(20), {1, 10}, 50, {value});
+    return epoch.RunWaves(4, 1).users;
+  };
+  EXPECT_TRUE(solve_users(3) == solve_users(100));
+  EXPECT_FALSE(solve_users(3) == solve_users(2));
+}
+
 TEST_F(UserEpochTest, SketchesTakeTwoBytesAndAreValidated) {
   const TestEpoch data(CreateSketchParameters(20), {1}, 50, {1});
   const UserEpoch epoch(data.parameters, kGridSize, /*is_refit=*/false);

@@ -22,6 +22,10 @@ HWY_BEFORE_NAMESPACE();
 namespace dsgd::HWY_NAMESPACE {
 namespace {
 
+// Three times the mean weight. No residual limits a step here, so a few plays with far larger
+// weights, as with a short half-life, would dominate all sums.
+constexpr auto kMaxSketchWeight = static_cast<int16_t>(3 * kSketchWeightScale);
+
 // By the signs of a code: 1 or -1 for each factor.
 constexpr auto kSketchSigns = [] {
   std::array<std::array<int16_t, kSketchSize>, 1 << kSketchSize> table{};
@@ -53,8 +57,8 @@ uint64_t AddSketchesOnTarget(const SolverParameters& parameters, PlayPages plays
     int16_t* const sums = reinterpret_cast<int16_t*>(first_row + play.GetUser() * row_bytes) +
                           size_t{code >> kSketchSize} * kSketchSize;
     const auto signs = hn::LoadU(tag, kSketchSigns[code % kSketchSigns.size()].data());
-    hn::StoreU(hn::SaturatedAdd(hn::LoadU(tag, sums), hn::Mul(signs, hn::Set(tag, weight))), tag,
-               sums);
+    const auto step = hn::Mul(signs, hn::Set(tag, std::min(weight, kMaxSketchWeight)));
+    hn::StoreU(hn::SaturatedAdd(hn::LoadU(tag, sums), step), tag, sums);
   });
   return weight_sum;
 }
