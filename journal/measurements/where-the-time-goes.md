@@ -202,6 +202,8 @@ The workers were restarted before each second night. Both cold jobs were built t
 
 The 16 markets had 0.91 to 1.25 of 0.6.0's NDCG@10 in the cold job, and 0.91 to 1.24 in the night; their samples are small. Every job chose the trend exponent 0.
 
+User epoch 3 has since [sampled fewer items](../bugs/model/sampled-items-degrade-light-markets.md), for up to 0.9 GB more per worker (calculated). That was not timed on machines.
+
 The third night follows. It needs fewer bytes, so its limits add up to 31 s with the shards, and **it takes four times its limit**. A late worker finishes a user epoch during the next pass, so its time can exceed the phase's.
 
 | Phase | Seconds | Limit | 50% | 90% | Last | Compute | Network | Steal | Link | Disk | Wait | GB received | Why the last was last |
