@@ -33,7 +33,7 @@ TEST_F(FileSourceTest, ASplitAfterTinyFilesDoesNotRepeatTheirLocations) {
     write_part(index, index < 110 ? "\n" : "user_id,item_id,value\n1,2,3\n");
   WriteFile("table/_SUCCESS", "");
   const auto splits = OpenSource(directory / "table")->ListSplits().splits;
-  EXPECT_LT(splits.back().descriptor.size(), splits.front().descriptor.size() + name.size());
+  EXPECT_LT(splits.back().descriptor.size(), splits.front().descriptor.size() + swapped.size());
 
   write_part(110, "4,5,6\n");
   EXPECT_THAT(GetReadError(directory / "table"), HasSubstr(swapped + " order their columns"));
