@@ -236,3 +236,16 @@ Validation, the rotation, the gate, writing the shards and the short rounds take
 **The night with faults missed its aim of 20%.** A worker was killed for good after the read. The 70 s between the jobs had given it no usable copy of its cache; the one disk that we inspected held stored segments and had 11 GB free.
 The job waited 45 s for it, and then read all days for its slot, so the read took 120 s. Moving that slot's segment away from the worker that ran two, and the copies, took 39 s more. A second crash and a pause of 30 s fell into the first item epoch, which took 33 s, and the second took 24.
 The job had reached its last user epoch when our time limit ended the run, so no digest was compared.
+
+### On one machine
+
+Eight workers of four threads on 32 idle cores, with `bench/nightly_job.py` on `synthetic:users=1230000,days=35,seed=953`, about 200M events a night. Three alternating runs.
+
+| | Release 0.6.0 | Commit 7a9b784a |
+|---|---|---|
+| Cold job, s | 8.2, 8.1, 8.5 | 7.8, 7.7, 8.1 |
+| Second night, s | 7.2, 6.8, 6.9 | 6.2, 6.3, 6.3 |
+| Its NDCG@10; recall@20 | .0264; .0607 | .0265; .0580 |
+| 100M ratings, s | 9.4, 9.5, 9.5 | 9.9, 9.9, 9.5 |
+
+The night takes 0.91 of the time, which **misses the aim of two thirds**. Ratings took up to 5% longer, and the night's recall is 4.5% lower. Neither was examined.
