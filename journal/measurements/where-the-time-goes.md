@@ -248,4 +248,4 @@ Eight workers of four threads on 32 idle cores, with `bench/nightly_job.py` on `
 | Its NDCG@10; recall@20 | .0264; .0607 | .0265; .0580 |
 | 100M ratings, s | 9.4, 9.5, 9.5 | 9.9, 9.9, 9.5 |
 
-The night takes 0.91 of the time, which **misses the aim of two thirds**. Ratings took up to 5% longer, and the night's recall is 4.5% lower. Neither was examined.
+The night takes 0.91 of the time, which **misses the aim of two thirds**. Ratings took up to 5% longer, which was not examined. The lower recall came from [the trend exponent](../bugs/model/lowest-exponent-loses-recall.md).

@@ -93,7 +93,9 @@ int ChooseTrendExponent(std::span<const ExponentResult> results, std::span<const
   // An exponent also amplifies the spikes of the held-out day, which no validation sees.
   constexpr double kMinGain = 0.01;
   size_t best = 0;
-  for (size_t index = 1; index < results.size(); ++index) {
+  for (size_t step = 1; step < results.size(); ++step) {
+    // At an equal NDCG, the lowest positive exponent has a lower recall than the next one.
+    const size_t index = step % (results.size() - 1) + 1;
     PairedSums sums;
     for (uint32_t slot = 0; slot < uniform_user_count; ++slot)
       sums.AddUser(results[best].user_ndcgs[slot], results[index].user_ndcgs[slot]);

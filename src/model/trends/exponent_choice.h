@@ -25,8 +25,9 @@ struct ExponentResult {
   double new_item_ndcg = 0;
 };
 
-// Returns an index in `results`, which are by ascending exponent. An exponent replaces the best
-// lower one if it gains 1% and a standard error, unless it evidently costs a group about 10%.
+// Returns an index in `results`, which are by ascending exponent. They are tried in that order,
+// but the lowest positive one last. An exponent replaces the best earlier one if it gains 1% and a
+// standard error, unless it evidently costs a group about 10%.
 // Recommending new items counts as a gain of 3%. The first `uniform_user_count` slots are the
 // uniform sample, and `users` has the groups of the slots.
 int ChooseTrendExponent(std::span<const ExponentResult> results, std::span<const RankedUser> users,

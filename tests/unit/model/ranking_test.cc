@@ -267,6 +267,14 @@ TEST_F(ExponentChoiceTest, TakesTheLowestThatRanksNewItemsEvenWithoutAGain) {
   EXPECT_EQ(ChooseIndex(), 3);
 }
 
+TEST_F(ExponentChoiceTest, TakesTheLowestPositiveExponentOnlyIfItIsBetterThanTheNext) {
+  AddExponent(0.04, 0.04, 0.06);
+  AddExponent(0.04, 0.04, 0.2);
+  EXPECT_EQ(ChooseIndex(), 2);
+  for (float& ndcg : results_[1].user_ndcgs) ndcg *= 1.02F;
+  EXPECT_EQ(ChooseIndex(), 1);
+}
+
 TEST_F(ExponentChoiceTest, AcceptsNoLargeLossForNewItems) {
   AddExponent(-0.04, -0.04, 0.06);
   EXPECT_EQ(ChooseIndex(), 0);
