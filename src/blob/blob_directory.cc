@@ -123,6 +123,7 @@ class BlobDirectory::State {
   void UpdateNode(const NodeRecord& node) {
     const std::string& name = node.identity.name;
     index_.AppendSweep(index_.GetInventory(name).digests);
+    index_.AppendSweepOfPendingWrites(name);
     repair_.UpdateNode(node);
     if (!node.is_live) {
       index_.ClearInventory(name);

@@ -1,6 +1,7 @@
 #include "blob/blob_index.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "protocol/blob_key.h"
@@ -93,6 +94,17 @@ NodeList BlobIndex::ListWriters(const Digest& digest) const {
     if (writes.second.contains(digest)) writers.push_back(writes.first);
   }
   return writers;
+}
+
+bool BlobIndex::HasFaultyWriter(const Digest& digest) const {
+  return std::ranges::any_of(std::views::values(pending_writes_), [&](const auto& writes) {
+    return !writes.first->fault.empty() && writes.second.contains(digest);
+  });
+}
+
+void BlobIndex::AppendSweepOfPendingWrites(const std::string& node_name) {
+  if (const auto entry = pending_writes_.find(node_name); entry != pending_writes_.end())
+    AppendSweep(std::make_shared<DigestSet>(entry->second.second));
 }
 
 void BlobIndex::Review(const Digest& digest) {

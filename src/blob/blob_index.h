@@ -49,6 +49,10 @@ class BlobIndex {
   void SetPendingWrites(const NodeRecord& node, DigestSet digests);
   // Returns the nodes that last reported the blob as a pending write.
   NodeList ListWriters(const Digest& digest) const;
+  // Whether one of those has a stalled disk, so that its write may never end.
+  bool HasFaultyWriter(const Digest& digest) const;
+  // Queues the reviews of the node's pending writes.
+  void AppendSweepOfPendingWrites(const std::string& node_name);
 
   Inventory& GetInventory(const std::string& node_name) { return inventories_[node_name]; }
   // Returns the ReportedCopy::report_number of the newest copy.

@@ -46,6 +46,13 @@ void BlobLocations::RecordPendingWrites(const NodeRecord& node, const proto::blo
   DigestSet digests;
   for (const auto& write : report.pending()) digests.insert(DecodeBlobKey(write.key()));
   index_.SetPendingWrites(node, std::move(digests));
+  for (const auto& write : report.pending()) {
+    const Digest digest = DecodeBlobKey(write.key());
+    BlobEntry* blob = node.fault.empty() ? nullptr : index_.FindBlob(digest);
+    if (blob == nullptr || !blob->copies.empty()) continue;
+    blob->size = write.size();
+    references_.Review(digest, *blob);
+  }
   deletion_.RemoveUnneededCopies(node, {report.pending().begin(), report.pending().end()},
                                  references_.IsSettled(), /*are_pending=*/true);
 }

@@ -67,7 +67,9 @@ void BlobReferences::Review(const Digest& digest, BlobEntry& blob) {
 
   const BlobPlacement& placement = repair_.GetPlacement(blob);
   const NodeList keepers = is_referenced ? placement.SelectKeepers(blob.ListHolders()) : NodeList();
-  if (is_referenced && !blob.copies.empty() && !placement.IsSufficient(keepers)) {
+  // Every shard of a commit is only a pending write at first, so healthy writers order no copies.
+  if (is_referenced && (!blob.copies.empty() || index_.HasFaultyWriter(digest)) &&
+      !placement.IsSufficient(keepers)) {
     deletion_.FreeFullWorkers(digest, blob);
     return repair_.ScheduleReplications(digest, blob, keepers);
   }

@@ -96,6 +96,25 @@ TEST(EarlyShards, BypassAStalledDiskBeforeTheCommit) {
       CreateComparedJobs);
 }
 
+// The disks stall after the last placement, so the shards exist only as their pending writes.
+TEST(FinalShards, BypassTheStalledDisksOfAllReplicas) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForTimer(RunState::COMMIT);
+        for (const std::string& name : script.ListMembers(2)) script.faults.StallDiskFor(name, 200s);
+        // No other worker can build a replica and write the shards instead.
+        script.cluster.links.is_packet_held = [](Channel channel, const Packet&) {
+          return channel == Channel::kRepair;
+        };
+        const Json status = script.WaitForJob();
+        script.cluster.links.is_packet_held = {};
+        EXPECT_EQ(status.at("state"), "committed");
+        EXPECT_EQ(status.at("attempt"), 1);
+        EXPECT_LT(status.at("seconds").at("commit"), 30);
+      },
+      [](Scenario& scenario) { scenario.worker_count = scenario.domain_count = 10; });
+}
+
 TEST(EarlyShards, SurviveACrashOfTheLeaderAndTheOwner) {
   ExpectScriptToPass(
       [](Script& script) {

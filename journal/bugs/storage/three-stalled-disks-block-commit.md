@@ -1,11 +1,12 @@
 # A commit waits if all three replicas of a segment have stalled disks
 
-**Open.** Found by an independent tester (a language model). Release 0.6.0 has it too, and it exceeds the two failures that are promised.
+Found by an independent tester (a language model). Release 0.6.0 has it too, and it exceeds the two failures that are promised.
 
 **Symptom.** With `fsync` blocked on three neighbours of 10 workers, the job stayed in `committing` until the disks returned. With two, it committed in 2 to 5 s.
 
-**Cause,** by reading. `BlobReferences::Review` schedules replications only for a blob that has a durable copy. A pending write serves as a source, but starts none.
+**Cause.** `BlobReferences::Review` scheduled replications only for a blob that had a durable copy. A pending write served as a source, but started none.
 
-**Option.** Count pending writes there. Every shard passes through that state in a healthy commit, so the change needs measurements of the extra traffic, and must cancel the orders when the last writer dies.
+**Fix.** A pending write on a disk that has reported a stall starts replications too. The report takes 15 s or more, which the commit still waits.
+Counting every pending write would be faster, but each shard of a healthy commit passes through that state. A change of the writer's node reviews its pending writes, which cancels the orders if it has died.
 
-**No test.** A simulation that stalls the three disks after the first epoch showed the wait in only some seeds.
+**Test.** `FinalShards.BypassTheStalledDisksOfAllReplicas`. Its commit took 200 s, the length of the stall, in each of five seeds, and now takes under 30.
