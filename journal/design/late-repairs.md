@@ -22,15 +22,13 @@ On 128, the replacement of a worker that cost 16% stalled an epoch for about 80 
 | Change | Reason |
 |---|---|
 | **A silent worker keeps its work for half of what its loss would cost**, up to 90 s. Its silences in a job add up, and a refused connection ends the wait | A stall costs its own length, and a silent crash at most half as much again. The loss is J/4 in training. In ingest it is the attempt's age plus the reading of the worker's cached pairs |
-| **A segment with two replicas gets no third while less than 8 J of training remains.** They must be in different racks and hosts if possible, and not leaving | The commit then ends the failure, within about three times the time of a repair. A join that does start costs at most an eighth of the remaining training |
+| (Removed, [below](#repairs-start-at-once)) **A segment with two replicas gets no third while less than 8 J of training remains.** They must be in different racks and hosts if possible, and not leaving | The commit then ends the failure, within about three times the time of a repair. A join that does start costs at most an eighth of the remaining training |
 | A member that dies during the first copies counts as a failure, so the first pass starts without its replacement | Before, it waited for the copies of three segments |
 | The first standbys are confirmed after a 32nd of the attempt's age, not an 8th | Until then, the loss of their owner repeats its ingest |
 | The commit copies only the shards that lack a writer, each once its replicas have written it | One segment with two replicas had made the leader order copies of every shard that was still being written |
 | During a job, two large shards of versions per lost node are in flight, unless they are last copies | Four holders had served every other node at once |
 | A straggler is replaced only after it has cost J | The estimate had been a tenth of the ingest, which is under 1 s for stored segments |
 | Workers that are too slow for a segment stay in ingest, as spares | Left out, they took their cached partitions with them. They also replace the fastest workers as the required spares |
-
-A failure now lasts longer: `under_replicated` stays above 0 until the commit, and a segment with two replicas tolerates one more failure. One that is down to one replica is still repaired at once.
 
 ## Measurements
 
@@ -64,6 +62,25 @@ is 4% of its night. **The target was not measured with faults.** Calculated, two
 | Joiners that no barrier waits for, and that replay earlier passes | At the target they would still be in sync only after the night |
 | Third copies of the final shards during the comparison, when they are written | 3 to 5 s earlier. Their digests are reported only with the last pass |
 | A longer timeout of the session instead of the job's wait | It would also delay the repair of versions, the detection of broken links and the resignation of a leader |
+
+## Repairs start at once
+
+The deferral [broke P4](../bugs/training/deferred-repair-loses-epochs.md), so it is gone. The copy of the ratings never delayed a pass. The join now delays as few as it can:
+
+| Rule | Reason |
+|---|---|
+| A joiner is [a late replica](late-replicas.md): a user epoch and the short passes after it end without it | Its input is retained already, and it catches up during the next item epoch. Before, any new member made every pass wait for all replicas |
+| The step that starts the commit removes the joiners | The commit's copies leave from two replicas for many workers, and a snapshot has one link. A joiner that has missed a committed pass could not catch up |
+| In a job with visits, the workers that take a fourth replica are not neighbours | The nearest ones were the three replicas of one segment, which then delayed every user epoch by a third |
+
+**What still waits** is the end of an item epoch, or of a pass in the ring. A new replica computes no faster than the others, so it can only gain on them while they wait or run visits without it.
+A join that starts in a user epoch costs J minus one item epoch, one that starts in an item epoch J minus the rest of it, and one in the last epoch nothing but the commit's copies. In the ring it costs up to J.
+
+| Option | Why not |
+|---|---|
+| No barrier waits, and the input of several epochs is retained | At the target the joiner would catch up only after the night, so the failure would again count until the commit |
+| Snapshots start only in user epochs | Calculated: the same mean wait without a spare, and a later end of the repair |
+| Stripes join one at a time, and follow the passes from then on | It would end the wait and the copy of the rows, but the engine has no partial segments |
 
 ## Slow hosts
 

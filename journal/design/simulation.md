@@ -63,8 +63,7 @@ bound altogether; it is now checked against the owners of earlier generations.
   detection of stragglers are out of reach.
 - A row's bit is flipped only while all replicas are healthy: a comparison cannot find it if the intact
   replicas fail too.
-- `max_sub_epochs_repeated` is 0 instead of 1 if the owner dies before any standby hears of its last
-  sub-epoch. The check accepts a value between what the survivors knew and what the trace shows.
+- `max_sub_epochs_repeated` must be at least what the trace shows, and may be 1 after any failure of a member.
 
 ## Runs
 

@@ -27,7 +27,7 @@ that one worker holds, normally three segments, and sends the whole state to a h
 Replicas do not change until a finished column returns, so a new one copies constant rows and replays nothing. If all holders of a column
 are lost, it starts again from its home's rows, in the same attempt. The coordinator takes part once per generation, and sends the empty cut with a new pass.
 
-`max_sub_epochs_repeated` counts the blocks whose start a survivor had heard of, in units of d, rounded up. A visit that died before its first message is missed.
+`max_sub_epochs_repeated` counts the blocks whose start a survivor had heard of, in units of d, rounded up. A visit may die before its first message, so a failure in an item epoch counts at least 1.
 The ledger stores visits as runs, so a column without detours takes about ten numbers. Above 3M / d numbers a column keeps only its counts.
 At d = 3,072 on 128 workers that is 976, and three parts that change trainers at every hop need at most 3 x 3 x 64.
 

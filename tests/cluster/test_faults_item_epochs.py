@@ -65,7 +65,7 @@ def test_two_workers_die(start_scenario, second_victim):
     assert len(list_generations(scenario, job_id, pass_index)) > 1
     # A part of a column can lose a fraction of a block, and the status rounds up.
     lost_sub_epochs = math.ceil(sum_lost_blocks(scenario, job_id) / GRID_SIZE)
-    assert status["max_sub_epochs_repeated"] <= lost_sub_epochs <= 1
+    assert lost_sub_epochs <= status["max_sub_epochs_repeated"] <= 1
 
 
 def test_a_paused_trainer_wakes_after_its_eviction(start_scenario):

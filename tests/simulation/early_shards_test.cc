@@ -101,7 +101,8 @@ TEST(FinalShards, BypassTheStalledDisksOfAllReplicas) {
   ExpectScriptToPass(
       [](Script& script) {
         script.WaitForTimer(RunState::COMMIT);
-        for (const std::string& name : script.ListMembers(2)) script.faults.StallDiskFor(name, 200s);
+        for (const std::string& name : script.ListMembers(2))
+          script.faults.StallDiskFor(name, 200s);
         // No other worker can build a replica and write the shards instead.
         script.cluster.links.is_packet_held = [](Channel channel, const Packet&) {
           return channel == Channel::kRepair;

@@ -21,55 +21,6 @@ using testing::HasSubstr;
 
 using KnownIssueTest = JobSequenceTest;
 
-// journal/bugs/training/rack-move-overlaps-training.md
-TEST(KnownIssue, AMoveToAnotherWorkerOverlapsTheFirstPass) {
-  const auto change_scenario = [](Scenario& scenario) {
-    SimplifyScenario(scenario);
-    scenario.worker_count = 4;
-    scenario.domain_count = 3;
-    scenario.jobs.front().request.options.grid_size = 1;
-    scenario.jobs.front().request.options.epochs = 200;
-  };
-  const auto run_script = [](Script& script) {
-    script.WaitUntil([&] { return script.history.IsTraining(); }, "the first placement");
-    ASSERT_THAT(script.ListMembers(0), testing::SizeIs(4));
-    // It shares the rack of the owner, which it replaces. Its requests for ratings arrive last.
-    script.cluster.links.send_delays["worker-3"] = 400ms;
-  };
-  for (uint64_t seed = 0; seed < 3; ++seed) {
-    const SimulationRecord record =
-        RunSimulation({.seed = seed, .change_scenario = change_scenario, .run_script = run_script});
-    EXPECT_THAT(record.violations, testing::ElementsAre("P7: ratings move in a clean pass"))
-        << "seed " << seed;
-  }
-}
-
-TEST(KnownIssue, TwoCrashesAfterADeferredRepairRepeatEveryEpoch) {
-  const auto change_scenario = [](Scenario& scenario) {
-    SimplifyScenario(scenario);
-    scenario.worker_count = scenario.domain_count = 9;
-    scenario.reported_send_rate = 5;  // The coordinator expects a repair to take minutes.
-    scenario.max_task_delay = 40ms;
-    scenario.thread_count = 1;
-    scenario.jobs.front().request.options.epochs = 12;
-    scenario.jobs.front().request.options.grid_size = 18;
-  };
-  const auto run_script = [](Script& script) {
-    script.WaitForEpoch(2);
-    const std::vector<std::string> members = script.ListMembers(2);
-    script.faults.CrashFor(members[0], 500ms);
-    script.WaitForEpoch(8);
-    ASSERT_TRUE(script.cluster.IsRunning(members[0]));
-    script.faults.CrashFor(members[1], 500ms);
-    script.faults.CrashFor(members[2], 500ms);
-    script.WaitUntil([&] { return script.history.state.attempt() == 2; }, "the second attempt");
-    EXPECT_EQ(script.history.state.epochs_committed(), 0);
-  };
-  EXPECT_THAT(
-      RunSimulation({.change_scenario = change_scenario, .run_script = run_script}).violations,
-      testing::IsEmpty());
-}
-
 TEST_F(KnownIssueTest, AWorkerInACrashLoopBlocksIngestUntilTheDeadline) {
   scenario.max_task_delay = 300ms;
   StartCluster(6);

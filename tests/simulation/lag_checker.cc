@@ -29,6 +29,11 @@ void CountPaths(const RunState& previous, const RunState& state, const LagTrace&
   const bool has_user_epoch = FindUncommittedUserEpoch(state, state.next_pass(), trace).has_value();
   if (state.next_pass() > previous.next_pass()) {
     record.CountPath(has_user_epoch ? "pass starts beside a user epoch" : "pass ends early");
+    if (std::ranges::any_of(state.placement().segments(), [](const auto& segment) {
+          return std::ranges::count(segment.members(), Member::JOINING, &Member::stage) > 0;
+        })) {
+      record.CountPath("pass ends before a join");
+    }
     if (state.uncommitted_passes_size() > 2) record.CountPath("replica is three passes late");
   }
   if (state.placement().generation() > previous.placement().generation())
@@ -73,10 +78,13 @@ void CheckSnapshotLag(const RunState& state, const proto::job::Snapshot& snapsho
                       const LagTrace& trace, SimulationRecord& record) {
   if (state.uncommitted_passes().empty()) return;
   const proto::job::Progress& progress = snapshot.progress();
-  record.Require(progress.has_pass() &&
-                     progress.pass() + (snapshot.is_pass_finished() ? 1 : 0) >= state.next_pass(),
-                 "P4: a snapshot of segment {} precedes the end of pass {}", progress.segment(),
-                 state.next_pass() - 1);
+  // The joiner's worker may lack the passes that ended before it became active.
+  if (const Placement& placement = state.placement(); placement.has_last_uncommitted_pass()) {
+    record.Require(progress.has_pass() && progress.pass() + (snapshot.is_pass_finished() ? 1 : 0) >
+                                              placement.last_uncommitted_pass(),
+                   "P4: a snapshot of segment {} precedes the end of pass {}", progress.segment(),
+                   placement.last_uncommitted_pass());
+  }
   if (const auto pass = FindUncommittedUserEpoch(state, progress.pass(), trace)) {
     record.CountPath("snapshot with retained columns");
     record.Require(snapshot.has_retained_columns(),

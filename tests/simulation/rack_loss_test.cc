@@ -207,5 +207,21 @@ TEST(RackLoss, RandomFaultsOnUnevenRacksBreakNoPromise) {
   }
 }
 
+TEST(RackMove, EndsBeforeTheFirstPass) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitUntil([&] { return script.history.IsTraining(); }, "the first placement");
+        ASSERT_EQ(script.ListMembers(0).size(), 4);
+        // It shares the rack of the owner, which it replaces. Its requests for ratings arrive last.
+        script.cluster.links.send_delays["worker-3"] = 400ms;
+      },
+      [](Scenario& scenario) {
+        scenario.worker_count = 4;
+        scenario.domain_count = 3;
+        scenario.jobs.front().request.options.grid_size = 1;
+        scenario.jobs.front().request.options.epochs = 200;
+      });
+}
+
 }  // namespace
 }  // namespace dsgd

@@ -1,9 +1,13 @@
-// What a job waits for if a repair takes long: silent workers, but no new replica near its end.
+// What a job waits for if a repair takes long: silent workers, but no new replica that it can do
+// without.
 #include <gmock/gmock.h>
 
+#include "base/proto.h"
+#include "coordinator/run/run_state.h"
 #include "simulation/parallel_simulations.h"
 #include "simulation/script.h"
 #include "simulation/simulation.h"
+#include "support/memory_input_source.h"
 
 namespace dsgd {
 namespace {
@@ -21,34 +25,102 @@ void UseSlowRepairs(Scenario& scenario) {
   scenario.jobs.front().request.options.grid_size = 18;
 }
 
-bool HasNewMember(const Script& script, uint64_t generation) {
-  return std::ranges::any_of(script.history.state.placement().segments(), [&](const auto& segment) {
-    return std::ranges::any_of(segment.members(), [&](const Member& member) {
-      return member.since_generation() > generation;
-    });
+bool HasJoiner(const Script& script) {
+  return std::ranges::any_of(script.history.state.placement().segments(), [](const auto& segment) {
+    return std::ranges::count(segment.members(), Member::JOINING, &Member::stage) > 0;
   });
 }
 
-TEST(RepairCost, AJobEndsWithTwoReplicasAndItsVersionHasThreeCopies) {
+// Delays the training messages for which `is_held` returns true.
+void HoldMessages(const Script& script, bool (*is_held)(const proto::job::PeerMessage&)) {
+  script.cluster.links.is_packet_held = [is_held](Channel channel, const Packet& packet) {
+    return channel == Channel::kTraining &&
+           is_held(ParseProto<proto::job::PeerMessage>(packet.header));
+  };
+}
+
+// The item epochs run as visits.
+void TrainPlays(Scenario& scenario) {
+  std::vector<TestRating> plays(4000);
+  for (uint64_t index = 0; index < plays.size(); ++index)
+    plays[index] = {std::to_string(index % 97), std::to_string(MixBits(index) % 500), 1};
+  JobRequest& request = scenario.jobs.front().request;
+  scenario.inputs[request.input.inputs.front()] =
+      std::make_shared<MemoryInputSource>(std::move(plays), std::vector<TestRating>(), 500);
+  scenario.worker_count = scenario.domain_count = 12;
+  scenario.max_link_delay = 1ms;
+  scenario.thread_count = 1;
+  request.input.validation_inputs.clear();
+  request.audit_fraction = 0.01;
+  request.options = {.objective = Objective::kPlays, .rank = 8, .epochs = 5, .grid_size = 24};
+  request.options.validation_fraction = 0;
+}
+
+// Crashes a worker in the user epoch that follows `epoch_count` epochs. On return its replicas are
+// joining in that epoch, and their snapshots are held.
+void StartJoinInUserEpoch(Script& script, uint32_t epoch_count) {
+  script.WaitForEpoch(epoch_count);
+  HoldMessages(script, [](const auto& message) {
+    return message.has_column_reply() || message.has_snapshot();
+  });
+  script.faults.CrashFor(script.ListMembers(4).front(), 200s);
+  script.WaitUntil([&] { return HasJoiner(script); }, "a join");
+  ASSERT_EQ(CountEndedEpochs(script.history.state), epoch_count);
+  HoldMessages(script, [](const auto& message) { return message.has_snapshot(); });
+}
+
+TEST(RepairCost, TwoCrashesLongAfterAnEarlierOneRepeatNoEpoch) {
   ExpectScriptToPass(
       [](Script& script) {
         script.WaitForEpoch(2);
-        const uint64_t generation = script.history.state.placement().generation();
-        const std::string first = script.ListMembers(0).front();
-        const std::string second = script.ListMembers(4).front();
-        script.faults.CrashFor(first, 200s);
-        script.faults.CrashFor(second, 2s);
-        script.WaitUntil([&] { return script.HasJobEnded() || HasNewMember(script, generation); },
-                         "the end of the job");
-        ASSERT_TRUE(script.HasJobEnded());
-        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
-        for (const Digest& shard : script.history.ListLiveShards())
-          EXPECT_GE(script.cluster.CountDurableCopies(shard), 3);
+        const std::vector<std::string> members = script.ListMembers(2);
+        script.faults.CrashFor(members[0], 500ms);
+        script.WaitForEpoch(8);
+        ASSERT_TRUE(script.cluster.IsRunning(members[0]));
+        script.faults.CrashFor(members[1], 500ms);
+        script.faults.CrashFor(members[2], 500ms);
+        const Json status = script.WaitForJob();
+        EXPECT_EQ(status.at("attempt"), 1);
+        EXPECT_EQ(status.at("max_sub_epochs_repeated"), 1);
       },
       UseSlowRepairs);
 }
 
-TEST(RepairCost, ARestartedWorkerIsReadyOnlyAfterTheCommitIfTheRepairIsDeferred) {
+TEST(RepairCost, AUserEpochAndTheVisitsAfterItDoNotWaitForAJoin) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        StartJoinInUserEpoch(script, 2);
+        uint64_t last_visit_count = 0;
+        auto on_visit = script.cluster.on_visit;
+        script.cluster.on_visit = [&](const std::string& name, const VisitEvent& event) {
+          last_visit_count += event.is_visit && event.end_position == event.grid.size;
+          on_visit(name, event);
+        };
+        script.WaitUntil([&] { return last_visit_count >= 24; }, "the last visit of each column");
+        script.cluster.on_visit = std::move(on_visit);
+        EXPECT_TRUE(HasJoiner(script));
+        script.cluster.links.is_packet_held = {};
+        script.WaitForEpoch(4);
+        script.WaitUntil([&] { return script.ListFewestReplicas().size() == 3; }, "the repair");
+        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
+      },
+      TrainPlays);
+}
+
+TEST(RepairCost, TheCommitDoesNotWaitForAJoinAndItsVersionHasThreeCopies) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        StartJoinInUserEpoch(script, 4);
+        const Json status = script.WaitForJob();
+        EXPECT_EQ(status.at("state"), "committed");
+        EXPECT_EQ(status.at("attempt"), 1);
+        for (const Digest& shard : script.history.ListLiveShards())
+          EXPECT_GE(script.cluster.CountDurableCopies(shard), 3);
+      },
+      TrainPlays);
+}
+
+TEST(RepairCost, ARestartedWorkerIsReadyOnlyAfterTheRepair) {
   ExpectScriptToPass(
       [](Script& script) {
         script.WaitForEpoch(2);
@@ -57,12 +129,13 @@ TEST(RepairCost, ARestartedWorkerIsReadyOnlyAfterTheCommitIfTheRepairIsDeferred)
         script.RunFor(1s);
         script.WaitUntil([&] { return script.cluster.FindProcess(name)->link.HasRepairEnded(); },
                          "readiness");
-        EXPECT_TRUE(script.HasJobEnded() || script.history.state.timer() == RunState::COMMIT);
+        EXPECT_EQ(script.GetStatus().at("state"), "training");
+        EXPECT_EQ(script.GetStatus().at("replicas"), 3);
       },
       UseSlowRepairs);
 }
 
-TEST(RepairCost, TheReplacementOfALeavingWorkerIsNotDeferred) {
+TEST(RepairCost, ALeavingWorkerIsReplaced) {
   ExpectScriptToPass(
       [](Script& script) {
         script.WaitForEpoch(2);

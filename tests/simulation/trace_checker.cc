@@ -7,6 +7,7 @@
 #include "coordinator/run/run_state.h"
 #include "engine/grid.h"
 #include "protocol/payload_stream.h"
+#include "protocol/relay_tree.h"
 #include "worker/replica/peer_batch.h"
 
 namespace dsgd {
@@ -24,6 +25,15 @@ constexpr size_t kMaxStoredProgressBytes = 8 << 10;
 bool IsPeerChannel(Channel channel) { return std::ranges::count(kPeerChannels, channel) > 0; }
 
 bool IsValidationPass(const PassSpec& pass) { return pass.rotates && pass.trained_epoch == 0; }
+
+bool RemovesMember(const Placement& previous, const Placement& next) {
+  return std::ranges::any_of(std::views::iota(0, next.segments_size()), [&](int segment) {
+    return std::ranges::any_of(previous.segments(segment).members(), [&](const Member& member) {
+      const Member* kept = FindMember(next, segment, member.node());
+      return kept == nullptr || kept->since_generation() != member.since_generation();
+    });
+  });
+}
 
 }  // namespace
 
@@ -102,7 +112,8 @@ void TraceChecker::InstallGeneration(const std::string& name, const RunOrder& ru
       const Member* newest_member = FindMember(newest, segment, *node);
       const bool is_revoked =
           !newest_member || newest_member->since_generation() != replica.since_generation;
-      CheckPromotion(runs_[run], segment, worker.generation, replica, is_revoked);
+      CheckPromotion(runs_[run], segment, worker.generation, replica, is_revoked,
+                     GetNode(*previous, GetOwner(*previous, segment)));
       if (!is_consecutive) continue;
       worker.known_repeated_sub_epochs =
           std::max(worker.known_repeated_sub_epochs,
@@ -134,7 +145,8 @@ TraceChecker::Position TraceChecker::Run::GetOwnerPosition(uint32_t segment,
 // A worker may learn of its promotion after a later generation has removed it. Later owners do not
 // wait for it, so it is then compared only with the owners that it was meant to succeed.
 void TraceChecker::CheckPromotion(Run& run, uint32_t segment, uint64_t generation,
-                                  const Replica& replica, bool is_revoked) {
+                                  const Replica& replica, bool is_revoked,
+                                  const proto::job::Node& previous_owner) {
   const uint32_t repeated_sub_epochs = run.CountLead(
       run.GetOwnerPosition(segment, is_revoked ? generation : UINT64_MAX), replica.position);
   record_.CountPath(repeated_sub_epochs > 0 ? "promotion that repeats a sub-epoch" : "promotion");
@@ -146,6 +158,14 @@ void TraceChecker::CheckPromotion(Run& run, uint32_t segment, uint64_t generatio
   record_.Require(repeated_sub_epochs <= 1, "P4: the new owner of segment {} repeats {} sub-epochs",
                   segment, repeated_sub_epochs);
   RepeatBounds& bounds = repeat_bounds_[run.job_id];
+  const Placement& placement = history_.state.placement();
+  const auto is_previous_owner = [&](uint32_t node) {
+    return GetNode(placement, node).incarnation() == previous_owner.incarnation();
+  };
+  if (cluster_.FindProcess(previous_owner.name()) == nullptr && history_.IsTraining() &&
+      std::ranges::none_of(ListMemberNodes(placement), is_previous_owner)) {
+    bounds.min = std::max<uint64_t>(bounds.min, repeated_sub_epochs);
+  }
   const bool was_behind =
       std::ranges::any_of(replica.was_behind, [](const auto& entry) { return entry.second; });
   bounds.max = std::max<uint64_t>({bounds.max, repeated_sub_epochs, was_behind ? 1U : 0U});
@@ -247,7 +267,9 @@ void TraceChecker::ObserveVisit(const std::string& name, const VisitEvent& event
 
 RepeatBounds TraceChecker::GetRepeatBounds(const std::string& job_id) {
   RepeatBounds bounds = repeat_bounds_[job_id];
-  bounds.max = std::max(bounds.max, visits_.CountLostSubEpochs(job_id));
+  const uint64_t lost_count = visits_.CountLostSubEpochs(job_id);
+  bounds.min = std::max(bounds.min, std::min<uint64_t>(lost_count, 1));
+  bounds.max = std::max(bounds.max, lost_count);
   return bounds;
 }
 
@@ -570,6 +592,12 @@ void TraceChecker::ObserveChange(const StoreChange& change) {
                   "the stored progress has {} bytes", state.progress_json().size());
   if (history_.IsTraining()) last_training_state_ = state;
   CheckNewStandbys(previous.placement(), state);
+  // The status counts a sub-epoch for a failed member, whose last blocks no survivor may know.
+  if (!IsBeforeTraining(previous) && faults_.HasInjectedFault() &&
+      RemovesMember(previous.placement(), state.placement())) {
+    RepeatBounds& bounds = repeat_bounds_[history_.running_job_id];
+    bounds.max = std::max<uint64_t>(bounds.max, 1);
+  }
   if (IsBeforeTraining(state)) {
     record_.Require(change.epochs.empty(), "P3: a ledger is written outside the training");
   } else {

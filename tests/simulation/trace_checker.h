@@ -104,7 +104,7 @@ class TraceChecker {
   std::optional<uint32_t> FindNode(const Placement& placement, const std::string& name) const;
   void InstallGeneration(const std::string& name, const RunOrder& run, uint64_t generation);
   void CheckPromotion(Run& run, uint32_t segment, uint64_t generation, const Replica& replica,
-                      bool is_revoked);
+                      bool is_revoked, const proto::job::Node& previous_owner);
   void CheckOwnerPosition(const std::string& name, const RunOrder& order,
                           const Placement& placement, uint32_t segment, const Position& position);
   void CheckSupersededOwner(const std::string& name, Run& run, const ProgressEvent& event,

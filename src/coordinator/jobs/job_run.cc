@@ -454,15 +454,22 @@ class JobRun::State {
       spdlog::warn("job {}: {} takes over ingest slot {}", spec_->job_id,
                    GetNode(next, move.node()).name(), move.slot());
     }
-    CommitState(std::move(step.state), {}, [this] {
-      spdlog::info("job {}: generation {}, with {} under-replicated segments", spec_->job_id,
-                   state_.placement().generation(), CountUnderReplicatedSegments());
-      attempt_->controller.RecordPlacement(GetTime());
-      if (!checkpointer_.IsCommitting()) attempt_->passes.RecordProgress(GetTime());
-      is_placement_stale_ = true;
-      Broadcast(MakePlacementCommand(state_));
-      if (attempt_->held_pass) Broadcast(MakeSaveCommand());  // For new replicas.
-    });
+    // The lag rule and the windows of visits bound what the survivors cannot count.
+    if (step.removes_failed_member && attempt_->passes.MayLoseBlocks(state_)) {
+      step.state.set_max_sub_epochs_repeated(
+          std::max<uint64_t>(step.state.max_sub_epochs_repeated(), 1));
+    }
+    CommitState(std::move(step.state), {}, [this] { StartGeneration(); });
+  }
+
+  void StartGeneration() {
+    spdlog::info("job {}: generation {}, with {} under-replicated segments", spec_->job_id,
+                 state_.placement().generation(), CountUnderReplicatedSegments());
+    attempt_->controller.RecordPlacement(GetTime());
+    if (!checkpointer_.IsCommitting()) attempt_->passes.RecordProgress(GetTime());
+    is_placement_stale_ = true;
+    Broadcast(MakePlacementCommand(state_));
+    if (attempt_->held_pass) Broadcast(MakeSaveCommand());  // For new replicas.
   }
 
   void Apply(TrainingStart step) {
@@ -518,12 +525,15 @@ class JobRun::State {
 
   void Apply(PassTransition step) {
     const bool is_new = step.state.next_pass() > state_.next_pass();
+    const bool has_new_generation =
+        step.state.placement().generation() > state_.placement().generation();
     if (GetFirstUncommittedPass(step.state) > GetFirstUncommittedPass(state_)) {
       spdlog::debug("job {}: the passes before {} commit", spec_->job_id,
                     GetFirstUncommittedPass(step.state));
     }
     CommitState(std::move(step.state), std::move(step.writes),
-                [this, next = std::move(step.next), is_new] {
+                [this, next = std::move(step.next), is_new, has_new_generation] {
+                  if (has_new_generation) StartGeneration();
                   if (!next) return;
                   if (ShouldHoldPass(next->spec)) return HoldPass(*next);
                   if (is_new && next->spec.solved_side == Side::kItems) {

@@ -12,7 +12,6 @@
 #include "coordinator/run/slot_planner.h"
 #include "coordinator/run/visit_handover.h"
 #include "coordinator/run/worker_selection.h"
-#include "engine/visit_policy.h"
 
 namespace dsgd {
 namespace {
@@ -201,8 +200,7 @@ PlacementPlan AttemptController::PlanNextPlacement(const RunState& state,
            },
        .has_memory_for = [&](size_t load) { return load <= std::ranges::max(capacities); },
        .capacities = capacities,
-       .defers_repairs = defers_repairs_,
-       .is_leaving = [&](uint32_t node) { return workers_.IsLeaving(GetNode(placement, node)); }});
+       .separates_overloaded_nodes = HasVisits(spec_, placement)});
 }
 
 // A member that fails, even during its copy, is a failure like one during training, so the first
@@ -229,9 +227,16 @@ bool AttemptController::HasEverySegmentBeenReplicated(const RunState& state) {
       if (other_count + failed->second.size() > kToleratedFailureCount)
         replica_count = std::min<uint32_t>(replica_count, kToleratedFailureCount);
     }
+    // A move between healthy workers ends first, so that a clean pass moves no ratings (P7).
+    const bool is_moving =
+        failed_workers_.empty() &&
+        std::ranges::all_of(
+            members,
+            [&](const Member& member) { return health[member.node()] == NodeHealth::kHealthy; }) &&
+        std::ranges::count(members, Member::IN_SYNC, &Member::stage) < members.size();
     if (!slots.HasReplica(segment)) {
       replicated_segments_.erase(segment);
-    } else if (!IsUnderReplicated(placement, segment, health, replica_count)) {
+    } else if (!is_moving && !IsUnderReplicated(placement, segment, health, replica_count)) {
       replicated_segments_.insert(segment);
     }
   }
@@ -246,7 +251,6 @@ bool AttemptController::LacksReplicas(const RunState& state) const {
 
 AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_replicas_needed,
                                                Instant now) {
-  defers_repairs_ = repairs_.DefersRepairs(spec_, state, workers_, now);
   RunState next = state;
   FillRing(spec_, workers_, next);
   if (!is_ingesting_) SpreadRingPositions(spec_, workers_, next);
@@ -262,9 +266,7 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
   }
   handover_workers_ = PlanSegmentHandover(state.placement(), workers_, blobs_, plan);
   std::optional<AttemptWait> cut_off_wait;
-  if (ChooseAuditFraction(spec_.audit_fraction, state.placement().segments_size(),
-                          spec_.replica_count) &&
-      spec_.options.objective == Objective::kPlays && !IsBeforeTraining(state)) {
+  if (HasVisits(spec_, state.placement()) && !IsBeforeTraining(state)) {
     handover_workers_.merge(PlanVisitHandover(state.placement(), workers_, plan));
     // Any three workers may be all holders of a column, so one failure may drop only one.
     cut_off_wait = outages_.AwaitCutOffWorkers(state.placement(), plan.next, now.time);
@@ -273,7 +275,6 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
     return workers_.GetHealth(GetNode(plan.next, node)) <= NodeHealth::kRetiring;
   });
   plan.is_changed |= is_reassigned || is_rerouted;
-  plan.removes_failed_member |= is_reassigned || is_rerouted;
   const bool has_unreachable_segment = !plan.unreachable_segments.empty();
   is_rebuilding_replicas_ = !has_unreachable_segment &&
                             (plan.is_changed || plan.has_unfinished_member || LacksReplicas(state));
@@ -304,12 +305,12 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
       failed_workers_.empty()) {
     batch_time = std::max(batch_time, (now.time - created_at_) / kFirstReplicationBatchDivisor);
   }
-  if (!plan.removes_failed_member && plan.has_waiting_member &&
+  if (!plan.removes_failed_member && !is_reassigned && !is_rerouted && plan.has_waiting_member &&
       now.time - placed_at_ < batch_time) {
     return {};
   }
   *next.mutable_placement() = std::move(plan.next);
-  return NewPlacement{std::move(next)};
+  return NewPlacement{std::move(next), plan.removes_failed_member};
 }
 
 }  // namespace dsgd

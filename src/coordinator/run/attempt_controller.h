@@ -8,7 +8,6 @@
 #include <string>
 
 #include "coordinator/run/outage_policy.h"
-#include "coordinator/run/repair_costs.h"
 #include "coordinator/run/run_state.h"
 #include "coordinator/run/worker_view.h"
 
@@ -32,8 +31,8 @@ class AttemptController {
 
   // Whether the segments have the replicas that the first pass needs.
   bool IsReplicated() const { return is_replicated_; }
-  // Whether the last PlanStep found replicas missing that the healthy workers could hold, even if
-  // their repair is deferred. It is false while a segment has no reachable replica.
+  // Whether the last PlanStep found replicas missing that the healthy workers could hold. It is
+  // false while a segment has no reachable replica.
   bool IsRebuildingReplicas() const { return is_rebuilding_replicas_; }
   // Whether it found that the leaving worker has a segment to hand over.
   bool IsHandingOver(const std::string& name) const { return handover_workers_.contains(name); }
@@ -64,8 +63,6 @@ class AttemptController {
   const BlobView& blobs_;
   const TimePoint created_at_;
   OutagePolicy outages_;
-  RepairSchedule repairs_;
-  bool defers_repairs_ = false;
   bool is_ingesting_ = false;
   bool is_replicated_ = false;
   bool is_rebuilding_replicas_ = false;

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "coordinator/run/ledger.h"
-#include "engine/visit_policy.h"
 #include "model/refit.h"
 #include "model/schedule/schedule.h"
 #include "protocol/relay_tree.h"
@@ -40,6 +39,20 @@ uint32_t CountFewestActiveReplicas(const Placement& placement) {
   for (int segment = 0; segment < placement.segments_size(); ++segment)
     count = std::min(count, std::ranges::distance(ListActiveNodes(placement, segment)));
   return count;
+}
+
+// Returns nothing if `placement` has no joining member.
+std::optional<Placement> RemoveJoiners(const Placement& placement) {
+  std::optional<Placement> result;
+  for (int segment = 0; segment < placement.segments_size(); ++segment) {
+    const auto& members = placement.segments(segment).members();
+    for (int index = members.size() - 1; index >= 0; --index) {
+      if (members[index].stage() != Member::JOINING) continue;
+      if (!result) result = placement;
+      result->mutable_segments(segment)->mutable_members()->DeleteSubrange(index, 1);
+    }
+  }
+  return result;
 }
 
 void SetLateNodes(const std::vector<uint32_t>& nodes, PassLag& lag) {
@@ -133,7 +146,33 @@ RecoveryStep PassSequencer::RequestPass(const RunState& state, TimePoint now) {
 BarrierStep PassSequencer::CheckBarrier(const RunState& state, const LagPermission& permission,
                                         int64_t unix_ms) const {
   BarrierStep step = CommitEndedPasses(state);
-  return step.index() > 0 ? std::move(step) : EndPass(state, permission, unix_ms);
+  if (step.index() == 0) step = EndPass(state, permission, unix_ms);
+  return step.index() > 0 ? std::move(step) : EndTrainingWithoutJoiners(state, unix_ms);
+}
+
+// The commit copies a segment's shards from all its replicas to many workers, which is faster than
+// a join. A joiner that has missed a committed pass cannot catch up, so the same step removes it.
+BarrierStep PassSequencer::EndTrainingWithoutJoiners(const RunState& state, int64_t unix_ms) const {
+  const PassRelease* next = next_ ? std::get_if<PassRelease>(&next_->second) : nullptr;
+  if (next != nullptr && !next->spec.is_final) return {};
+  std::optional<Placement> placement = RemoveJoiners(state.placement());
+  if (!placement || !barrier_.ListLateNodes(*placement, pass_->spec.index).empty()) return {};
+  RunState reduced = state;
+  *reduced.mutable_placement() = *std::move(placement);
+  BarrierStep step = CommitEndedPasses(reduced);
+  std::vector<MetaWrite> writes;
+  if (auto* commit = std::get_if<PassTransition>(&step)) {
+    reduced = std::move(commit->state);
+    writes = std::move(commit->writes);
+  } else if (step.index() > 0) {
+    return step;
+  }
+  step = EndPass(reduced, /*permission=*/{}, unix_ms);
+  if (auto* end = std::get_if<PassTransition>(&step)) {
+    end->writes.insert(end->writes.begin(), writes.begin(), writes.end());
+    end->state.mutable_placement()->set_generation(state.placement().generation() + 1);
+  }
+  return step;
 }
 
 BarrierStep PassSequencer::CommitEndedPasses(const RunState& state) const {
@@ -149,19 +188,11 @@ BarrierStep PassSequencer::CommitEndedPasses(const RunState& state) const {
   return step ? BarrierStep(*std::move(step)) : BarrierStep();
 }
 
-// The replicas of a pass that runs in the ring or in visits finish together anyway. A replica that
-// is being built has to catch up, and may be what training waits for.
+// The replicas of a pass that runs in the ring or in visits finish together anyway. A joiner is a
+// late replica like any other.
 bool PassSequencer::MayEndEarly(const RunState& state, const LagPermission& permission) const {
-  const Placement& placement = state.placement();
-  const auto is_in_sync = [](const auto& segment) {
-    return std::ranges::all_of(
-        segment.members(), [](const Member& member) { return member.stage() == Member::IN_SYNC; });
-  };
-  return permission.may_end_early && spec_.options.objective == Objective::kPlays &&
-         ChooseAuditFraction(spec_.audit_fraction, placement.segments_size(),
-                             spec_.replica_count) &&
-         !RunsInRing(pass_->spec) && pass_->spec.solved_side != Side::kItems &&
-         std::ranges::all_of(placement.segments(), is_in_sync);
+  return permission.may_end_early && HasVisits(spec_, state.placement()) &&
+         !RunsInRing(pass_->spec) && pass_->spec.solved_side != Side::kItems;
 }
 
 // Replicas retain the packed columns of only one user epoch. A leader sends only its newest pass,
@@ -280,6 +311,12 @@ uint32_t PassSequencer::CountUncommittedSubEpochs(const RunState& state) const {
   const bool is_training = pass_ && pass_->spec.trained_epoch > CountEndedEpochs(state);
   return (ended_count > 0 ? ended_count * ParseSummary(state).grid_size : 0) +
          (is_training ? finished_sub_epochs_ : 0);
+}
+
+bool PassSequencer::MayLoseBlocks(const RunState& state) const {
+  if (IsBeforeTraining(state)) return false;
+  return NeedsRecovery() || pass_->spec.index < state.next_pass() ||
+         (pass_->spec.rotates && pass_->spec.solved_side != Side::kUsers);
 }
 
 PassSpec PlanNextPass(const JobRunSpec& spec, const DatasetSummary& summary,

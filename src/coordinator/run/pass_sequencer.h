@@ -42,7 +42,7 @@ struct FinishedPass {
   PassSpec spec;
   std::vector<Buffer> statistics;  // One per root of the relay tree.
 };
-// Commits passes, ends the current one, or both.
+// Commits passes, ends the current one, or both. The end of the last one may start a generation.
 struct PassTransition {
   RunState state;
   std::vector<MetaWrite> writes;  // The ledgers of the committed passes.
@@ -90,12 +90,15 @@ class PassSequencer {
   // Returns the newest released pass.
   const std::optional<PassRelease>& GetPass() const { return pass_; }
   uint32_t CountUncommittedSubEpochs(const RunState& state) const;
+  // Whether a worker that fails now may have finished blocks that no survivor has heard of.
+  bool MayLoseBlocks(const RunState& state) const;
 
  private:
   RecoveryStep RequestPass(const RunState& state, TimePoint now);
   BarrierStep CommitEndedPasses(const RunState& state) const;
   BarrierStep EndPass(const RunState& state, const LagPermission& permission,
                       int64_t unix_ms) const;
+  BarrierStep EndTrainingWithoutJoiners(const RunState& state, int64_t unix_ms) const;
   bool MayEndEarly(const RunState& state, const LagPermission& permission) const;
   bool MayStartEarly(const RunState& state, const LagPermission& permission,
                      const PassSpec& next) const;

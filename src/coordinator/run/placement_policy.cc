@@ -28,23 +28,6 @@ bool HasSpreadReplicas(const Placement& placement, const std::vector<uint32_t>& 
                                           get_location));
 }
 
-// Leaves the targets whose snapshot has been requested, if the segment can do without the others.
-// A planned exit is no failure, so its replacements are not deferred.
-void DeferRepair(const PlacementInput& input, uint32_t segment, const std::vector<Member>& members,
-                 std::vector<uint32_t>& targets) {
-  std::vector<uint32_t> staying_nodes;
-  for (const Member& member : members) {
-    if (input.is_leaving(member.node())) return;
-    if (IsMemberInSync(member)) staying_nodes.push_back(member.node());
-  }
-  if (!HasSpreadReplicas(input.current, staying_nodes, targets, kToleratedFailureCount)) return;
-  std::erase_if(targets, [&](uint32_t node) {
-    const Member* member = FindMember(input.current, segment, node);
-    return member == nullptr || member->stage() == Member::COPYING ||
-           std::ranges::find(members, node, &Member::node) == members.end();
-  });
-}
-
 // Returns the members that still work, each moved to its next stage if it is ready for it. If none
 // of them is in sync, returns none and marks the segment in `plan`. Adds the unreachable in-sync
 // members to `unreachable`.
@@ -156,7 +139,6 @@ PlacementPlan PlanPlacement(const PlacementInput& input) {
     if (!retained.empty()) plan.retaining_segments.push_back(segment);
     auto& planned = *plan.next.mutable_segments(static_cast<int>(segment))->mutable_members();
     plan.removes_failed_member |= std::cmp_less(members.size() + retained.size(), planned.size());
-    if (input.defers_repairs) DeferRepair(input, segment, members, targets[segment]);
     ApplyTargets(input, targets[segment], members);
     members.insert(members.end(), retained.begin(), retained.end());
     plan.has_unfinished_member |= !std::ranges::all_of(members, IsMemberInSync);

@@ -36,9 +36,9 @@ struct PlacementInput {
   std::function<bool(size_t load)> has_memory_for = [](size_t) { return false; };
   // By node: the most replicas that its memory holds. If it is empty, they are unlimited.
   std::span<const uint64_t> capacities;
-  // A segment that would survive one more failure then gets no new replica (RepairSchedule).
-  bool defers_repairs = false;
-  std::function<bool(uint32_t node)> is_leaving = [](uint32_t) { return false; };
+  // Set if a pass may end without a late replica. An overloaded node then delays nothing, unless
+  // the other replicas of its segments are overloaded too.
+  bool separates_overloaded_nodes = false;
 };
 
 struct PlacementPlan {

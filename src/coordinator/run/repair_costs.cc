@@ -1,22 +1,16 @@
 #include "coordinator/run/repair_costs.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <utility>
 #include <vector>
 
-#include "base/json.h"
 #include "base/median.h"
 #include "coordinator/run/slot_planner.h"
 #include "model/metadata.h"
-#include "model/pass.h"
 
 namespace dsgd {
 namespace {
 
-// A pass waits for the snapshots of a join, so one join costs at most an eighth of the training
-// that follows it. The copy of the ratings and initial rows before it takes up to twice as long.
-constexpr double kMinRemainingTimePerJoinTime = 8;
 // The four other holders of a worker's segments send their missing copies at the commit.
 constexpr double kCommitSourceCount = 4;
 // A worker's cached partitions are read and shuffled again at about this rate.
@@ -73,31 +67,6 @@ Duration ComputeSilenceTimeout(const JobRunSpec& spec, const RunState& state,
   }
   return std::min(kMaxSilenceTimeout, std::chrono::duration_cast<Duration>(
                                           std::chrono::duration<double>(loss_seconds / 2)));
-}
-
-// The current epoch counts in full, and so do the passes after the last one.
-double RepairSchedule::EstimateRemainingSeconds(const RunState& state, Instant now) {
-  const uint32_t epoch_count = CountEndedEpochs(state);
-  if (GetPhase(state) == RunPhase::kTraining) {
-    const double seconds = static_cast<double>(GetRetainedTrainingMs(state, now.unix_ms)) / 1e3;
-    if (std::exchange(epoch_count_, epoch_count) < epoch_count)
-      epoch_seconds_ = seconds / epoch_count;
-    // `seconds` is too low if the clock of the leader that started the training was ahead.
-    if (!first_observation_) first_observation_.emplace(now.time, epoch_count);
-    const auto [first_time, first_count] = *first_observation_;
-    epoch_seconds_ = std::max({epoch_seconds_, seconds / (epoch_count + 1),
-                               ToSeconds(now.time - first_time) / (epoch_count - first_count + 1)});
-  }
-  TrainingProgress progress;
-  if (!state.progress_json().empty()) ParseJsonText(state.progress_json()).get_to(progress);
-  return epoch_seconds_ * (std::max(progress.epochs_planned, epoch_count) - epoch_count + 1);
-}
-
-bool RepairSchedule::DefersRepairs(const JobRunSpec& spec, const RunState& state,
-                                   const WorkerView& workers, Instant now) {
-  return !IsBeforeTraining(state) &&
-         EstimateRemainingSeconds(state, now) <
-             kMinRemainingTimePerJoinTime * EstimateJoinSeconds(spec, state, workers);
 }
 
 }  // namespace dsgd

@@ -116,10 +116,22 @@ class TargetPlanner {
     }
   }
 
+  // Whether GetPredecessor(segment, distance) shares a segment of the ring with an overloaded node.
+  bool HasOverloadedNeighbour(size_t segment, size_t distance) const {
+    if (!input_.separates_overloaded_nodes) return false;
+    const size_t size = input_.ring.size();
+    for (size_t offset = 1; offset < std::min(target_count_, size); ++offset) {
+      for (const size_t other : {distance + offset, distance + size - offset}) {
+        if (target_loads_[GetPredecessor(segment, other % size)] > target_count_) return true;
+      }
+    }
+    return false;
+  }
+
   // Returns false if no node can hold a further replica of `segment`.
   bool AddBestNode(size_t segment) {
     const bool needs_new_domain = LacksSecondDomain(segment);
-    std::optional<std::tuple<bool, bool, size_t, CopyOverlap, bool, bool, size_t>> best;
+    std::optional<std::tuple<bool, bool, size_t, CopyOverlap, bool, bool, bool, size_t>> best;
     for (size_t distance = 0; distance < input_.ring.size(); ++distance) {
       const uint32_t node = GetPredecessor(segment, distance);
       if (!CanHold(segment, node)) continue;
@@ -132,10 +144,11 @@ class TargetPlanner {
       if (!is_preferred && load > GetReservedLoad() && !input_.has_memory_for(load)) continue;
       const std::tuple rank(needs_new_domain && overlap != CopyOverlap::kNone, !is_preferred,
                             std::max(load, is_preferred ? even_load_ : target_count_), overlap,
-                            !is_predecessor, !is_member, distance);
+                            !is_predecessor, !is_member, HasOverloadedNeighbour(segment, distance),
+                            distance);
       if (!best || rank < *best) best = rank;
     }
-    if (best) AddTarget(segment, GetPredecessor(segment, std::get<6>(*best)));
+    if (best) AddTarget(segment, GetPredecessor(segment, std::get<7>(*best)));
     return best.has_value();
   }
 

@@ -17,6 +17,7 @@ namespace dsgd {
 // 4. The load is even, so it stays within GetReservedReplicaCount during two repairs.
 // 5. Its replicas are in different failure domains.
 // 6. Current members stay.
+// 7. With separates_overloaded_nodes, no two overloaded nodes are neighbours in the ring.
 std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input);
 
 }  // namespace dsgd

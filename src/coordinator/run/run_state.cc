@@ -7,6 +7,7 @@
 #include "base/json.h"
 #include "base/proto.h"
 #include "coordinator/run/ledger.h"
+#include "engine/visit_policy.h"
 
 namespace dsgd {
 namespace {
@@ -74,6 +75,11 @@ bool HoldsMemory(const RunState& state) {
 
 bool HasTrained(const RunState& state) {
   return !IsBeforeTraining(state) || state.elapsed_ms().contains(RunState::TRAIN);
+}
+
+bool HasVisits(const JobRunSpec& spec, const proto::job::Placement& placement) {
+  return spec.options.objective == Objective::kPlays &&
+         ChooseAuditFraction(spec.audit_fraction, placement.segments_size(), spec.replica_count);
 }
 
 uint32_t CountEndedEpochs(const RunState& state) {

@@ -108,6 +108,7 @@ struct NewAttempt {
 };
 struct NewPlacement {
   RunState state;
+  bool removes_failed_member = false;
 };
 using AttemptStep = std::variant<AttemptWait, NewAttempt, NewPlacement, AttemptEnd, JobFailure>;
 
@@ -151,6 +152,9 @@ inline bool OmitsCache(const RunState& state) {
 bool HoldsMemory(const RunState& state);
 // Whether any attempt of the job has started to train.
 bool HasTrained(const RunState& state);
+
+// Whether the job's item epochs run as visits on the segments of `placement`.
+bool HasVisits(const JobRunSpec& spec, const proto::job::Placement& placement);
 
 inline uint32_t GetFirstUncommittedPass(const RunState& state) {
   return state.next_pass() - state.uncommitted_passes_size();

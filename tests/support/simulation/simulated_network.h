@@ -47,6 +47,9 @@ struct SimulatedLinks {
   // The time that a node needs to send or receive a small packet. It handles one at a time, so more
   // packets than that allows wait ever longer.
   std::map<Address, Duration> packet_costs;
+  // If it is set, the packets for which it returns true are delayed. On kUnorderedChannels, others
+  // overtake them.
+  std::function<bool(Channel, const Packet&)> is_packet_held;
   std::map<Address, SimulatedNetwork*> endpoints;
   // Both may be empty, and may change the packet.
   using Observer =
@@ -191,6 +194,11 @@ class SimulatedNetwork : public Network {
     const auto next = IsUnordered(channel)
                           ? std::ranges::min_element(stream.queue, {}, &QueuedPacket::arrives_at)
                           : stream.queue.begin();
+    if (links_.is_packet_held && links_.is_packet_held(channel, next->packet)) {
+      stream.progressed_at = process_.GetTime();
+      next->arrives_at = process_.GetTime() + kRetryInterval;
+      return ScheduleDelivery(key, process_.GetTime() + kRetryInterval / 10);
+    }
     const auto limit = links_.max_packet_bytes.find({address_, peer});
     if (limit != links_.max_packet_bytes.end() && next->byte_count > limit->second)
       return ScheduleDelivery(key, process_.GetTime() + kRetryInterval);

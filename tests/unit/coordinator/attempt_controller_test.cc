@@ -132,18 +132,6 @@ TEST_F(AttemptControllerTest, NoAttemptStartsAndNoSlotMovesDuringAnUrgentHandove
   EXPECT_EQ(std::get<NewPlacement>(PlanStep()).state.placement().slot_moves_size(), 1);
 }
 
-TEST_F(AttemptControllerTest, AnEarlierLeadersFastClockDefersNoRepair) {
-  StartTraining();
-  state.set_timer_started_at_ms(GetInstant().unix_ms + 600'000);
-  state.set_progress_json(Json(TrainingProgress{.epochs_planned = 1000}).dump());
-  for (FakeWorkers::Worker& worker : workers.processes) worker.status.set_send_rate(1e6);
-  EXPECT_TRUE(IsWaiting(PlanStep()));
-  now += 1s;
-  SetHealth({2}, NodeHealth::kGone);
-  CommitPlacements();
-  for (const auto& segment : state.placement().segments()) EXPECT_EQ(segment.members_size(), 3);
-}
-
 TEST_F(AttemptControllerTest, ALostSlotGoesToASpare) {
   workers = FakeWorkers(100);
   for (FakeWorkers::Worker& worker : workers.processes) {
