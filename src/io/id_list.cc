@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "io/arrow_library.h"
 #include "io/csv_id.h"
 #include "io/id_spelling.h"
@@ -66,15 +67,25 @@ class ListFile {
   std::string ReadContent() const {
     std::string content;
     content.reserve(status_.st_size + kBlockBytes);
-    while (AppendBlock(content.size(), content)) continue;
+    while (AppendFirstReading(content.size(), content)) continue;
     return content;
   }
 
-  // Calls visit(lines, text) for consecutive parts of the file, without the line break between two
-  // parts. `text` has `lines` and at least the next kMaxIdBytes of the file, if there are as many.
+  // Reads the file once. Its content then decides whether it has changed, so neither a new
+  // modification time nor appended lines affect VisitParts.
+  void RecordContent() {
+    std::string block;
+    for (uint64_t offset = 0; AppendFirstReading(offset, block); block.clear()) {
+      blocks_.push_back({offset, block.size(), HashBytes(block.data(), block.size())});
+      offset += block.size();
+    }
+  }
+
+  // Calls visit(lines, text) for consecutive parts of the recorded content, without the line break
+  // between two parts. `text` has `lines` and at least the next kMaxIdBytes of the file, if there
+  // are as many.
   void VisitParts(const auto& visit) const {
     std::string text;
-    uint64_t offset = 0;  // Of `text`.
     uint64_t line_count = 0;
     const auto visit_prefix = [&](size_t size) {
       const std::string_view lines = std::string_view(text).substr(0, size);
@@ -82,7 +93,10 @@ class ListFile {
       visit(lines, std::string_view(text));
       line_count += std::ranges::count(lines, '\n') + 1;
     };
-    for (size_t begin = 0; AppendBlock(offset + text.size(), text);) {
+    size_t begin = 0;
+    for (const Block& block : blocks_) {
+      const std::string_view bytes = AppendBytes(block.offset, block.size, text);
+      if (HashBytes(bytes.data(), bytes.size()) != block.hash) ThrowChangeError();
       const size_t end = text.size() - std::min(text.size(), kMaxIdBytes);
       const size_t last_break = std::string_view(text).substr(begin, end - begin).rfind('\n');
       const size_t size =
@@ -90,7 +104,6 @@ class ListFile {
       if (last_break == std::string_view::npos) continue;
       visit_prefix(size);
       text.erase(0, size + 1);
-      offset += size + 1;
       begin -= size + 1;
     }
     visit_prefix(text.size());
@@ -99,32 +112,55 @@ class ListFile {
  private:
   static constexpr size_t kBlockBytes = 65536;
 
-  // Returns false at the end of the file. A pipe ignores `offset`.
-  bool AppendBlock(uint64_t offset, std::string& text) const {
-    const bool is_regular = S_ISREG(status_.st_mode);
+  struct Block {
+    uint64_t offset;
+    size_t size;
+    uint64_t hash;
+  };
+
+  [[noreturn]] void ThrowChangeError() const {
+    throw Error(ErrorCode::kIo, "{} has changed while it was read", location_);
+  }
+
+  // Returns the appended bytes, of which there are at most `max_size`. A pipe ignores `offset`.
+  std::string_view AppendBytes(uint64_t offset, size_t max_size, std::string& text) const {
     const size_t size = text.size();
-    text.resize(size + kBlockBytes);
-    ssize_t count = -1;
-    while (count < 0) {
-      count = is_regular ? pread(descriptor_, &text[size], kBlockBytes, static_cast<off_t>(offset))
-                         : read(descriptor_, &text[size], kBlockBytes);
-      if (count < 0 && errno != EINTR) ThrowReadError(location_);
+    text.resize(size + max_size);
+    size_t total_count = 0;
+    while (total_count < max_size) {
+      char* const target = &text[size + total_count];
+      const ssize_t count = S_ISREG(status_.st_mode)
+                                ? pread(descriptor_, target, max_size - total_count,
+                                        static_cast<off_t>(offset + total_count))
+                                : read(descriptor_, target, max_size - total_count);
+      if (count == 0) break;
+      if (count > 0)
+        total_count += count;
+      else if (errno != EINTR)
+        ThrowReadError(location_);
     }
-    text.resize(size + count);
+    text.resize(size + total_count);
+    return std::string_view(text).substr(size);
+  }
+
+  // Returns false at the end of the file.
+  bool AppendFirstReading(uint64_t offset, std::string& text) const {
+    const bool has_bytes = !AppendBytes(offset, kBlockBytes, text).empty();
     struct stat after{};
     if (fstat(descriptor_, &after) != 0) ThrowReadError(location_);
-    if (is_regular &&
+    if (S_ISREG(status_.st_mode) &&
         (after.st_size != status_.st_size || after.st_mtim.tv_sec != status_.st_mtim.tv_sec ||
          after.st_mtim.tv_nsec != status_.st_mtim.tv_nsec)) {
-      throw Error(ErrorCode::kIo, "{} has changed while it was read", location_);
+      ThrowChangeError();
     }
-    return count > 0;
+    return has_bytes;
   }
 
   int descriptor_;
   ReleaseHandle closer_;
   std::string location_;
   struct stat status_{};
+  std::vector<Block> blocks_;
 };
 
 namespace {
@@ -286,11 +322,10 @@ IdList IdList::Read(const std::string& location, const AllowedRoots& roots) {
 
 IdList IdList::Open(const std::string& location, const AllowedRoots& roots) {
   if (IsS3Location(location) || GetFormat(location) != Format::kLines) return Read(location, roots);
-  IdList list{.name = location,
-              .file = std::make_shared<ListFile>(OpenRegularFile(location, roots))};
-  // A file that is unreadable, stalls or is not text does so in this call, which workers monitor.
-  list.file->VisitParts([](std::string_view, std::string_view) {});
-  return list;
+  const auto file = std::make_shared<ListFile>(OpenRegularFile(location, roots));
+  // A file that is unreadable or stalls does so in this call, which workers monitor.
+  file->RecordContent();
+  return {.name = location, .file = file};
 }
 
 IdList IdList::ReadOnce(const std::string& location) {

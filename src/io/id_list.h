@@ -36,7 +36,7 @@ struct IdList {
   // kInvalidInput unless it is UTF-8 text, and kNotFound or kIo if this machine cannot read it.
   static IdList Read(const std::string& location, const AllowedRoots& roots);
   // As Read, but the lines of a local file are not held in memory. Each visit reads them again from
-  // the open file, and throws kIo if it has changed.
+  // the open file, and throws kIo if they have changed. It ignores appended lines.
   static IdList Open(const std::string& location, const AllowedRoots& roots);
   // As Read, for a command that reads the list once, so that it may be a pipe.
   static IdList ReadOnce(const std::string& location);

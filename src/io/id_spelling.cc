@@ -15,8 +15,7 @@ constexpr size_t kMinHexadecimalDigitCount = 16;
 constexpr size_t kUuidDigitCount = 32;
 
 std::string NormalizeText(std::string_view original) {
-  const bool is_ascii = std::ranges::all_of(original, absl::ascii_isascii);
-  std::string text(is_ascii ? original : ReplaceInvisibleSpaces(original));
+  std::string text = ReplaceInvisibleSpaces(original);
   absl::AsciiStrToLower(&text);
   const std::string_view trimmed = TrimCharacters(text, " \t\"'{}");
   if (trimmed.empty()) return text;
@@ -35,8 +34,17 @@ std::string_view TrimCharacters(std::string_view text, std::string_view characte
 }
 
 std::string ReplaceInvisibleSpaces(std::string_view text) {
-  return absl::StrReplaceAll(
-      text, {{"\u00A0", " "}, {"\u202F", " "}, {"\u200B", ""}, {kByteOrderMark, ""}});
+  std::string result(text);
+  std::erase_if(result, [](char byte) { return absl::ascii_iscntrl(byte) && byte != '\t'; });
+  if (std::ranges::all_of(result, absl::ascii_isascii)) return result;
+  return absl::StrReplaceAll(result, {{"\u00A0", " "},
+                                      {"\u202F", " "},
+                                      {"\u00AD", ""},
+                                      {"\u200B", ""},
+                                      {"\u200E", ""},
+                                      {"\u200F", ""},
+                                      {"\u2060", ""},
+                                      {kByteOrderMark, ""}});
 }
 
 std::optional<std::string> NormalizeHexadecimal(std::string_view text) {

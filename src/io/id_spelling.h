@@ -9,7 +9,7 @@
 
 namespace dsgd {
 
-// Replaces no-break spaces, and removes zero-width ones.
+// Replaces no-break spaces, and removes control characters other than tabs and those without width.
 std::string ReplaceInvisibleSpaces(std::string_view text);
 std::string_view TrimCharacters(std::string_view text, std::string_view characters);
 

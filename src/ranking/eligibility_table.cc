@@ -1,7 +1,6 @@
 #include "ranking/eligibility_table.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <array>
@@ -14,6 +13,7 @@
 #include "base/error.h"
 #include "base/validation.h"
 #include "io/csv_id.h"
+#include "io/id_spelling.h"
 #include "io/query_input.h"
 #include "ranking/grouped_values.h"
 #include "ranking/id_index.h"
@@ -40,8 +40,7 @@ InputOptions GetGroupItemOptions(const std::vector<std::string>& group_items,
 
 // Returns what the spellings of a name have in common: de, "DE " and 'DE', or 7, 07 and 7.0.
 std::string NormalizeGroupName(std::string_view name) {
-  std::string result = absl::StrReplaceAll(absl::AsciiStrToLower(RemoveZeroFraction(name)),
-                                           {{"\u00A0", ""}, {"\u200B", ""}});
+  std::string result = absl::AsciiStrToLower(RemoveZeroFraction(ReplaceInvisibleSpaces(name)));
   std::erase_if(result, [](char byte) {
     return std::string_view(" \t\"'._-").find(byte) != std::string_view::npos;
   });

@@ -83,6 +83,8 @@ MISREAD_LINES = {
     "zero-column": (b"3,0", 'may mean the id "3"'),
     "bar": (b"id-1|2027-01-30", 'may mean the id "id-1"'),
     "space": (b"id-1 2027-01-30", 'may mean the id "id-1"'),
+    "end-of-file-character": (b"id-1\x1a", 'may mean the id "id-1"'),
+    "direction-mark": ("\u200eid-1".encode(), 'may mean the id "id-1"'),
     "no-break-space": ("id-1\u00a0".encode(), 'may mean the id "id-1"'),
     "backslash": (rb'"dj \"shadow\""', 'may mean the id "dj '),
     "upper-case": (UUID.upper().encode(), f'may mean the id "{UUID}"'),

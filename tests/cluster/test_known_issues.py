@@ -7,7 +7,7 @@ Each test asserts the correct behavior, and is a strict expected failure. Only i
 import re
 
 import pytest
-from support.local_cluster import run_dsgd, run_dsgd_json, wait_until
+from support.local_cluster import run_dsgd, wait_until
 from support.ports import find_free_ports
 from support.s3_server import run_proxy, s3_server  # noqa: F401
 
@@ -48,17 +48,6 @@ def test_a_job_waits_for_the_initial_worker_count_after_workers_were_removed(sta
     status = wait_until(get_outcome, "a lack of memory")
     assert status["state"] != "failed" or "not enough memory" in status["error"], status
     check_behavior(status["state"] != "failed", status["error"])
-
-
-# journal/bugs/input/edited-or-terminated-user-lists.md
-@mark_known_issue("a final 0x1A is read as a part of the last id")
-def test_a_user_before_an_end_of_file_character_is_not_trained(tmp_path):
-    ratings, users = tmp_path / "ratings.csv", tmp_path / "deleted.txt"
-    ratings.write_text("user_id,item_id,value\nada,1,3\nbob,2,4\neve,1,5\neve,2,1\n")
-    users.write_bytes(b"ada\r\nbob\x1a")
-    options = ["--exclude-user-file", users, "--rank=4", "--output", tmp_path / "model"]
-    user_count = run_dsgd_json("train", ratings, *options)["dataset"]["user_count"]
-    check_behavior(user_count == 1, f"{user_count} users are trained")
 
 
 # journal/bugs/memory/high-rank-is-overestimated.md

@@ -1,8 +1,12 @@
 # A list that ends in Ctrl-Z, or that changes while it is read
 
-**Open.** Both were found by a tester after local lists were first read in blocks.
+A tester found both after local lists were first read in blocks.
 
-1. **A final 0x1A becomes a part of the last text id,** so that user is trained without a warning. Release 0.6.0 does the same, and integer ids are refused. `EntryParser` has no other reading without that byte.
-   `test_a_user_before_an_end_of_file_character_is_not_trained` is an expected failure.
-2. **Any change of the list's time during its passes fails the job** with a clear error, also a `touch`. With 4M ids, 4 of 4 runs failed, where 0.6.0 committed 3 of 4.
-   `ListFile::AppendBlock` compares the size and time after every block, and a cluster does not retry. It has no test.
+1. **A final 0x1A became a part of the last text id,** so that user was trained without a warning, as in 0.6.0. `copy a+b` appends that byte on Windows.
+   The entry's reading without invisible characters knew only four of them, and the names of groups had a list of their own.
+   One function now removes all control characters and the common marks without width, so the job is refused if the log has the id without them.
+   Tests: `test_an_entry_that_would_miss_its_id_is_refused[end-of-file-character]`, and a case of `test_group_items.py`.
+2. **Any change of the list's time during its passes failed the job,** also a `touch`. With 4M ids, 4 of 4 runs failed, where 0.6.0 committed 3 of 4.
+   Only the first reading now compares the size and time, as in 0.6.0. It records a hash of every 64 KiB, which the later passes compare, and they ignore appended lines.
+   A list whose entries change before every worker has opened it still fails the job with a clear error, as a changed log does.
+   Test: `IdListTest.AnOpenListIgnoresANewModificationTimeAndAppendedLines`. The edit in `AnOpenListSurvivesItsReplacementAndDetectsAnEdit` was an append, and now keeps the size.

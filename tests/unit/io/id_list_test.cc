@@ -57,8 +57,20 @@ TEST_F(IdListTest, AnOpenListSurvivesItsReplacementAndDetectsAnEdit) {
   std::filesystem::rename(WriteFile("new.txt", "2\n"), path);
   EXPECT_THAT(replaced.ListTexts(), testing::ElementsAre("1"));
   const IdList edited = IdList::Open(path, {});
-  WriteFile("list.txt", "2\n3\n");
+  WriteFile("list.txt", "3\n");
   EXPECT_THAT(CatchError([&] { edited.ListTexts(); }, ErrorCode::kIo),
+              testing::HasSubstr("has changed"));
+}
+
+TEST_F(IdListTest, AnOpenListIgnoresANewModificationTimeAndAppendedLines) {
+  const std::string path = WriteFile("list.txt", "1\n2\n");
+  const IdList list = IdList::Open(path, {});
+  std::filesystem::last_write_time(path, std::filesystem::file_time_type());
+  EXPECT_THAT(list.ListTexts(), testing::ElementsAre("1", "2"));
+  WriteFile("list.txt", "1\n2\n3\n");
+  EXPECT_THAT(list.ListTexts(), testing::ElementsAre("1", "2"));
+  WriteFile("list.txt", "1\n");
+  EXPECT_THAT(CatchError([&] { list.ListTexts(); }, ErrorCode::kIo),
               testing::HasSubstr("has changed"));
 }
 
