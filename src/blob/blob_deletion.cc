@@ -145,8 +145,10 @@ void BlobDeletion::RemoveUnneededCopies(const NodeRecord& node,
       const BlobPlacement& placement = repair_.GetPlacement(*blob);
       return !placement.IsSufficient(placement.SelectKeepers(blob->ListHolders()));
     }
-    return node.identity.role == NodeRole::kWorker ||
-           repair_.GetPlacement().GetRule().uses_meta_nodes || blob->is_under_replicated;
+    if (node.identity.role == NodeRole::kWorker) return true;
+    // The node then reports its capacity again, and BlobSpace keeps further copies within that.
+    if (HasFullDisk(&node) && copy.is_failed_write()) return false;
+    return repair_.GetPlacement().GetRule().uses_meta_nodes || blob->is_under_replicated;
   };
   std::erase_if(copies, is_needed);
   if (copies.empty()) return;

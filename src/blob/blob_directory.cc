@@ -258,14 +258,24 @@ ReleaseHandle BlobDirectory::AddMetaNodeCopy(const Digest& digest) {
 }
 
 std::vector<std::string> BlobDirectory::ListWarnings() const {
-  const NodeList& workers = state_->GetRepair().GetSpace().ListFilledWorkers();
-  if (workers.empty()) return {};
+  const NodeList& nodes = state_->GetRepair().GetSpace().ListFilledNodes();
+  if (nodes.empty()) return {};
+  const std::string names =
+      nodes.front()->identity.name +
+      (nodes.size() > 1 ? fmt::format(" and of {} more", nodes.size() - 1) : "");
+  if (nodes.front()->identity.role == NodeRole::kMeta) {
+    return {
+        fmt::format("no further shard fits into {}% of the disk space of {}: start three workers, "
+                    "add disk space, or free space with `dsgd model delete`",
+                    kMaxMetaNodeFillPercent, names)};
+  }
   return {fmt::format(
-      "shards fill {}% of the disk space of {}{}. Further copies go to other workers, if necessary "
+      "shards fill {}% of the disk space of {}. Further copies go to other workers, if necessary "
       "in fewer racks: add disk space, or delete versions",
-      kMaxRepairFillPercent, workers.front()->identity.name,
-      workers.size() > 1 ? fmt::format(" and of {} more", workers.size() - 1) : "")};
+      kMaxRepairFillPercent, names)};
 }
+
+bool BlobDirectory::LacksSpace() const { return state_->GetRepair().LacksSpace(); }
 
 ReleaseHandle BlobDirectory::ThrottleRepair() { return state_->ThrottleRepair(); }
 

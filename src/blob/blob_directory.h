@@ -119,8 +119,10 @@ class BlobDirectory {
   // shard: at most kBlobCopyCount - 1, and 0 until the directory is settled.
   size_t CountToleratedFailures() const;
 
-  // Names the workers that have no room for further copies.
+  // Names the nodes that have no room for further copies.
   std::vector<std::string> ListWarnings() const;
+  // Whether fewer than three workers can receive a copy, and a node has no room for one.
+  bool LacksSpace() const;
 
   // Returns the number of copies on a live node.
   size_t CountCopies(const std::string& node_name) const;

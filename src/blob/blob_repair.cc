@@ -88,7 +88,7 @@ bool BlobRepair::UpdatePlacements(ClusterSize size) {
   const std::pair previous(placement_.GetRule(), reachable_placement_.GetRule());
   const PlacementRule previous_checkpoint_rule = checkpoint_placement_.GetRule();
   const auto& nodes = membership_.GetNodes();
-  NodeList excluded_nodes = space_.ListFilledWorkers();
+  NodeList excluded_nodes = space_.ListFilledNodes();
   placement_.SetNodes(nodes, size, excluded_nodes);
   checkpoint_placement_.SetNodes(nodes, size, excluded_nodes);
   std::ranges::copy(stalled_nodes_, std::back_inserter(excluded_nodes));
@@ -239,13 +239,21 @@ bool BlobRepair::RecordCopy(const NodeRecord& node, const Digest& digest, BlobEn
 
 bool BlobRepair::UpdateSpace() {
   if (!space_.Update(membership_.GetNodes())) return false;
-  for (const NodeRecord* worker : space_.ListFilledWorkers()) CancelReplicationsTo(*worker, {});
+  for (const NodeRecord* node : space_.ListFilledNodes()) CancelReplicationsTo(*node, {});
   index_.AppendSweep(std::make_shared<DigestSet>(std::exchange(blobs_without_target_, {})));
   return true;
 }
 
+bool BlobRepair::LacksSpace() const {
+  return placement_.GetRule().uses_meta_nodes &&
+         (!space_.ListFilledNodes().empty() ||
+          std::ranges::any_of(membership_.GetNodes(), [](const auto& entry) {
+            return entry.second.is_live && HasFullDisk(&entry.second);
+          }));
+}
+
 void BlobRepair::UpdateNode(const NodeRecord& node) {
-  if (!space_.ListFilledWorkers().empty()) UpdateSpace();  // They may be needed now.
+  if (!space_.ListFilledNodes().empty()) UpdateSpace();  // They may be needed now.
   if (!node.IsEligible()) CancelReplicationsTo(node, {});
   if (!node.is_live) {
     orders_.RemoveNode(node.identity.name);

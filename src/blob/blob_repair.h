@@ -68,7 +68,8 @@ class BlobRepair {
   BlobSpace& GetSpace() { return space_; }
 
   // After these three, the caller updates the placements and continues the reviews.
-  bool UpdateSpace();  // That is needed only if it returns true.
+  bool UpdateSpace();       // That is needed only if it returns true.
+  bool LacksSpace() const;  // As in BlobDirectory.
   void UpdateNode(const NodeRecord& node);
   // A leading replication of `advanced_digests` continues beside its replacement, since the slow
   // side may be the holders.

@@ -24,6 +24,7 @@ proto::blob::Report CreateReport(const std::vector<BlobCopy>& copies) {
     EncodeBlobKey(copy.digest, added->mutable_key());
     added->set_id(copy.id);
     added->set_size(copy.size);
+    added->set_is_failed_write(copy.is_failed_write);
   }
   return report;
 }

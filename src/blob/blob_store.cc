@@ -536,7 +536,7 @@ void BlobStore::ResumeWrites() {
   }
   std::erase_if(pending_writes_, [](const auto& entry) { return entry.second.is_cancelled; });
   for (const auto& [digest, write] : pending_writes_)
-    unusable_copies_.push_back({digest, write.id, write.size});
+    unusable_copies_.push_back({digest, write.id, write.size, /*is_failed_write=*/true});
   QueuePendingWrites();
   const bool is_probe_due = !write_error_.empty() || tick_count_ % kProbeIntervalSeconds == 0;
   if (is_probe_due && pending_writes_.empty()) ProbeDisk();

@@ -27,6 +27,7 @@ struct BlobCopy {
   // New for each write, so that an order to delete an older copy cannot delete this one.
   uint64_t id = 0;
   uint64_t size = 0;
+  bool is_failed_write = false;  // Only for Handler::on_unusable.
 };
 
 struct BlobChunk {

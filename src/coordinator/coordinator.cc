@@ -182,7 +182,7 @@ class Coordinator::State {
         {"under_replicated", blobs.CountUnderReplicatedBlobs() + CountUnderReplicatedSegments() +
                                  versions.CountUnreadManifests()},
         {"tolerated_failure_count", CountToleratedFailures()},
-        {"unreadable_version_count", transfers.GetRestorer().ListLostVersions().size()},
+        {"unreadable_version_count", transfers.GetRestorer().CountLostVersions()},
         {"warnings", warnings},
         {"is_settled", membership.IsSettled()},
         {"term", context.store.GetTerm()}};

@@ -58,7 +58,8 @@ NodeRegistry::NodeRegistry(const CoordinatorContext& context, Address leader_add
                            size_t initial_worker_count)
     : context_(context),
       leader_address_(std::move(leader_address)),
-      initial_worker_count_(snapshot.contains(kWorkerRemovalKey) ? 0 : initial_worker_count) {
+      initial_worker_count_(initial_worker_count) {
+  if (snapshot.contains(kWorkerRemovalKey)) context_.membership.RecordWorkerRemoval();
   for (const std::string& name : meta_names) {
     nodes_[name] = {.name = name, .role = NodeRole::kMeta};
   }
@@ -127,7 +128,7 @@ void NodeRegistry::RemoveWorkers(const std::vector<std::string>& names) {
     context_.membership.SetDraining(name, false);
     writes.push_back({kNodePrefix + name, std::nullopt});
   }
-  initial_worker_count_ = 0;
+  context_.membership.RecordWorkerRemoval();
   CommitInBatches(context_.store, writes);
   UpdateClusterSize();
 }

@@ -13,7 +13,7 @@ namespace dsgd {
 
 class NodeRegistry {
  public:
-  // It expects `initial_worker_count` workers to register, until one is removed.
+  // It expects `initial_worker_count` workers, also after removals: new ones may replace those.
   NodeRegistry(const CoordinatorContext& context, Address leader_address,
                const KeyValueMap& snapshot, const std::vector<std::string>& meta_names,
                size_t initial_worker_count);
@@ -52,7 +52,7 @@ class NodeRegistry {
 
   CoordinatorContext context_;
   Address leader_address_;
-  size_t initial_worker_count_;
+  const size_t initial_worker_count_;
   std::function<bool(const std::string&)> has_needed_segments_;
   std::map<std::string, NodeIdentity> nodes_;
   std::map<std::string, Address> committed_addresses_;  // By name.

@@ -108,12 +108,29 @@ def test_a_job_waits_for_workers_that_have_never_started(tmp_path):
         assert wait_until(get_memory_status, "a lack of memory")["error"] is None
 
 
-def test_a_job_does_not_wait_for_a_removed_worker(start_cluster):
+def test_a_job_waits_for_the_initial_worker_count_after_workers_were_removed(start_cluster):
+    cluster = start_cluster(2, "--meta-nodes=1", "--threads=1", "--memory-limit=1MiB")
+    cluster.kill("worker-1", wipe=True)
+    removal = ("cluster", "remove", "worker-1")
+    wait_until(lambda: cluster.run(*removal, expected_exit_code=None).returncode == 0, "a removal")
+    job_id = cluster.run_json("submit", *describe_job(1), "--model=m")["job_id"]
+    assert job_id == "job-000001"
+
+    def get_outcome():
+        status = cluster.run_json("job", "status", job_id, expected_exit_code=None)
+        is_waiting = "1 of the cluster's 2 workers" in status.get("waiting_reason", "")
+        return status if is_waiting or status["state"] == "failed" else None
+
+    assert wait_until(get_outcome, "a lack of memory")["error"] is None
+
+
+def test_a_job_does_not_wait_for_a_removed_worker_that_is_no_longer_configured(start_cluster):
     cluster = start_cluster(2, "--meta-nodes=1", "--memory-limit=1MiB")
     cluster.kill("worker-1")
     removal = ("cluster", "remove", "worker-1")
     wait_until(lambda: cluster.run(*removal, expected_exit_code=None).returncode == 0, "a removal")
     cluster.kill("meta-0")
+    cluster.update_config("meta-0", initial_worker_count=1)
     cluster.restart_node("meta-0")
     job = [*describe_job(1), "--model=m", "--deadline=60", "--wait"]
     assert "not enough memory" in cluster.run_json("submit", *job, expected_exit_code=None)["error"]

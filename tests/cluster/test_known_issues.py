@@ -28,28 +28,6 @@ def check_behavior(is_correct, observation):
         raise KnownIssueError(observation)
 
 
-def get_node_state(cluster, name):
-    return {node["name"]: node["state"] for node in cluster.get_status()["nodes"]}.get(name)
-
-
-@mark_known_issue("the removal of a worker resets initial_worker_count to 0")
-def test_a_job_waits_for_the_initial_worker_count_after_workers_were_removed(start_cluster):
-    cluster = start_cluster(2, "--meta-nodes=1", "--threads=1", "--memory-limit=50MiB")
-    cluster.kill("worker-1", wipe=True)
-    wait_until(lambda: get_node_state(cluster, "worker-1") == "dead", "the timeout of worker-1")
-    cluster.run("cluster", "remove", "worker-1")
-    job_id = cluster.run_json("submit", "synthetic:ratings=30000000", "--model=m")["job_id"]
-
-    def get_outcome():
-        status = cluster.run_json("job", "status", job_id, expected_exit_code=None)
-        is_waiting = "of the cluster's 2 workers" in status.get("waiting_reason", "")
-        return status if is_waiting or status["state"] == "failed" else None
-
-    status = wait_until(get_outcome, "a lack of memory")
-    assert status["state"] != "failed" or "not enough memory" in status["error"], status
-    check_behavior(status["state"] != "failed", status["error"])
-
-
 # journal/bugs/memory/high-rank-is-overestimated.md
 @mark_known_issue("the estimate counts six matrices for every thread")
 def test_a_high_rank_that_fits_the_memory_limit_is_accepted(start_cluster):

@@ -1,6 +1,8 @@
 // A node that answers the leader, or the leader itself, cannot do its part while others could.
 #include <gmock/gmock.h>
 
+#include "coordinator/records/cluster_overview.h"
+#include "simulation/job_sequence_test.h"
 #include "simulation/script.h"
 
 namespace dsgd {
@@ -166,6 +168,54 @@ TEST(SlowCommit, IsNotRestartedWhileCopiesAreWritten) {
         scenario.jobs.front().request.options.epochs = 1;
       },
       /*seed_count=*/1);
+}
+
+class AvailabilityTest : public JobSequenceTest {
+ protected:
+  void SetUp() override {
+    StartCluster(3);
+    ASSERT_EQ(RunJob(CreateRequest()).at("state"), "committed");
+  }
+
+  std::string GetAvailability() {
+    return CallLeader(&Coordinator::ListVersions, "m").at(0).at("availability");
+  }
+
+  size_t CountUnreadableVersions() {
+    return CallLeader(&Coordinator::DescribeCluster).at("unreadable_version_count");
+  }
+};
+
+TEST_F(AvailabilityTest, ALeaderThatIsCutOffFromTheWorkersListsNoVersionAsUnreadable) {
+  const std::string leader = cluster->GetLeaderName();
+  for (const std::string& name : cluster->worker_names) {
+    cluster->links.blocked.emplace(leader, name);
+    cluster->links.blocked.emplace(name, leader);
+  }
+  std::set<std::string> states;
+  const auto record_state = [&](const CoordinatorResult& result) {
+    const ClusterOverview overview = std::get<Json>(result);
+    states.insert(overview.models.at(0).at("availability"));
+    EXPECT_EQ(overview.cluster.at("unreadable_version_count"), 0);
+  };
+  for (int poll = 0; poll < 300; ++poll) {
+    if (const auto& term = cluster->FindProcess(leader)->leader)
+      term->coordinator.DescribeOverview(record_state);
+    simulator.RunFor(100ms);
+  }
+  EXPECT_THAT(states, testing::ElementsAre("readable", "unknown"));
+}
+
+TEST_F(AvailabilityTest, AVersionIsUnreadableOnceNoMetaNodeReachesItsHolders) {
+  for (const std::string& name : cluster->worker_names) {
+    for (const std::string& meta_name : cluster->meta_names) {
+      cluster->links.blocked.emplace(meta_name, name);
+      cluster->links.blocked.emplace(name, meta_name);
+    }
+  }
+  simulator.RunFor(60s);
+  EXPECT_EQ(GetAvailability(), "unreadable");
+  EXPECT_EQ(CountUnreadableVersions(), 1);
 }
 
 }  // namespace

@@ -11,7 +11,6 @@
 #include "simulation/script.h"
 #include "simulation/simulation.h"
 #include "support/memory_input_source.h"
-#include "worker/departure.h"
 
 namespace dsgd {
 namespace {
@@ -83,60 +82,6 @@ TEST_F(KnownIssueTest, ANewFileFailsAJobThatIngestsAgainBeforeTraining) {
   ASSERT_EQ(status.at("state"), "committed");
   ASSERT_EQ(status.at("attempt"), 2);
   EXPECT_THAT(run_job(1000).at("error").dump(), HasSubstr("input has changed"));
-}
-
-TEST_F(KnownIssueTest, StoppingAllWorkersMakesTheMetaNodesFaulty) {
-  StartCluster(3);
-  FillDisks(cluster->meta_names);
-  JobRequest request = CreateRequest();
-  request.options.rank = 64;
-  ASSERT_EQ(RunJob(request).at("state"), "committed");
-  for (const std::string& name : cluster->worker_names) {
-    SimulatedCluster::Process& process = *cluster->FindProcess(name);
-    StartDeparture(process.loop, process.link, 20s, [] {});
-  }
-  simulator.RunFor(20s);
-  for (const std::string& name : cluster->worker_names) CrashNode(name);
-  simulator.RunFor(10s);
-  for (const std::string& name : cluster->worker_names) CallLeader(&Coordinator::RemoveNode, name);
-  simulator.RunFor(90s);
-  const Json nodes = CallLeader(&Coordinator::DescribeCluster).at("nodes");
-  ASSERT_EQ(nodes.size(), 3);
-  for (const Json& node : nodes) EXPECT_EQ(node.at("state"), "faulty");
-}
-
-TEST_F(KnownIssueTest, AJobWaitsForDiskSpaceThatItsRetentionWouldFree) {
-  StartCluster(3);
-  JobRequest request = CreateRequest();
-  request.keep_versions = 2;
-  for (const int version : {1, 2}) {
-    request.options.seed = version;
-    ASSERT_EQ(RunJob(request).at("version"), version);
-  }
-  FillDisks(cluster->meta_names);
-  FillDisks(cluster->worker_names);
-  request.options.seed = 3;
-  const Json status = RunJob(request);
-  EXPECT_EQ(status.at("state"), "committing");
-  EXPECT_THAT(status.value("waiting_reason", ""), HasSubstr("disk full"));
-  CallLeader(&Coordinator::DeleteVersions, "m", 1, 1);
-  EXPECT_EQ(WaitForJob(status.at("job_id")).at("state"), "committed");
-}
-
-TEST_F(KnownIssueTest, ALeaderThatIsCutOffFromTheWorkersListsAnIntactVersionAsUnreadable) {
-  StartCluster(3);
-  ASSERT_EQ(RunJob(CreateRequest()).at("state"), "committed");
-  for (const std::string& name : cluster->worker_names) {
-    cluster->links.blocked.emplace(cluster->GetLeaderName(), name);
-    cluster->links.blocked.emplace(name, cluster->GetLeaderName());
-  }
-  bool was_unreadable = false;
-  for (int poll = 0; poll < 300 && !was_unreadable; ++poll) {
-    simulator.RunFor(100ms);
-    was_unreadable =
-        CallLeader(&Coordinator::ListVersions, "m").dump().find("unreadable") != std::string::npos;
-  }
-  EXPECT_TRUE(was_unreadable);
 }
 
 // journal/bugs/operations/fast-clock-fails-jobs.md

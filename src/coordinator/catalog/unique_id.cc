@@ -14,7 +14,8 @@ std::string CreateUniqueId(std::string_view kind, uint64_t sequence, const Membe
       });
   std::string id = fmt::format("{}-{:06}", kind, sequence);
   const size_t expected_count =
-      membership.CountExpectedWorkers() + membership.GetUnregisteredWorkerCount();
+      membership.CountExpectedWorkers() +
+      (membership.HasRemovedWorker() ? 0 : membership.GetUnregisteredWorkerCount());
   if (confirmation_count < std::max<size_t>(1, expected_count)) {
     id += fmt::format("-{}", loop.GetUnixMilliseconds());
   }

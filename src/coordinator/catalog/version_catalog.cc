@@ -369,6 +369,15 @@ std::vector<uint64_t> VersionCatalog::DeleteVersions(const VersionRange& range) 
   return deleted_numbers;
 }
 
+void VersionCatalog::ApplyRetentionEarly(const std::string& model, uint64_t keep_versions) {
+  const std::vector<uint64_t> numbers = ListNumbers(model);
+  const uint64_t kept_count = std::max<uint64_t>(keep_versions - 1, 1);
+  if (numbers.size() <= kept_count || !blobs_.AreReadable(FindNewest(model)->shards)) return;
+  spdlog::warn("the next version of model {} lacks disk space, so keep_versions {} applies first",
+               model, keep_versions);
+  DeleteVersions({.model = model, .last_number = numbers[numbers.size() - kept_count - 1]});
+}
+
 const ModelVersion& VersionCatalog::LeaseVersion(const std::string& model,
                                                  std::optional<uint64_t> number,
                                                  const std::string& lease_id) {

@@ -110,6 +110,10 @@ class VersionCatalog {
   // a number that the model has never had is an error, so a repeated request changes nothing.
   std::vector<uint64_t> DeleteVersions(const VersionRange& range);
 
+  // Deletes the versions that the next AddVersion with `keep_versions` would retire, except the
+  // newest. It does nothing unless that one is readable, since the addition may never happen.
+  void ApplyRetentionEarly(const std::string& model, uint64_t keep_versions);
+
   // Takes or renews a lease. Leases are stored, and a new leader gives each its full duration.
   const ModelVersion& LeaseVersion(const std::string& model, std::optional<uint64_t> number,
                                    const std::string& lease_id);

@@ -561,6 +561,9 @@ void JobQueue::EnforceDeadlines() {
 void JobQueue::RunTick() {
   EnforceDeadlines();
   SkipLostTrainedPairs();
+  if (run_ && running_job_->request.keep_versions && run_->IsCommitWaitingForSpace())
+    versions_.ApplyRetentionEarly(running_job_->request.model,
+                                  *running_job_->request.keep_versions);
   if (run_) run_->SetVersionShards(sources_.RequestShards(*running_job_));
   if (run_ && run_->IsTraining()) running_job_->suspended_dataset_id.clear();
   ScheduleJobs();

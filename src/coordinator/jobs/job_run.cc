@@ -126,6 +126,11 @@ class JobRun::State {
 
   bool HasAbsentWorkers() const { return monitor_.CountAbsentWorkers() > 0; }
 
+  bool IsCommitWaitingForSpace() const {
+    return checkpointer_.IsCommitStalled(GetTime()) && context_.blobs.LacksSpace() &&
+           !DescribeRefusal(attempt_->checks);
+  }
+
   JobStatus GetStatus() const {
     const auto& pass = attempt_->passes.GetPass();
     JobStatus status =
@@ -701,6 +706,8 @@ bool JobRun::IsSuspensionRefused() const { return state_->IsSuspensionRefused();
 JobWait JobRun::GetWait() const { return state_->GetWait(); }
 
 bool JobRun::HasAbsentWorkers() const { return state_->HasAbsentWorkers(); }
+
+bool JobRun::IsCommitWaitingForSpace() const { return state_->IsCommitWaitingForSpace(); }
 
 bool JobRun::IsTraining() const { return !IsBeforeTraining(state_->GetState()); }
 

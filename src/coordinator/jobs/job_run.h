@@ -69,6 +69,8 @@ class JobRun {
   bool IsTraining() const;  // Or committing.
   JobWait GetWait() const;
   bool HasAbsentWorkers() const;  // Dead ones that may still return.
+  // Whether the gate has passed, and the commit has stalled for lack of disk space.
+  bool IsCommitWaitingForSpace() const;
 
   // Returns the id under which workers store the segments; empty during ingest.
   const std::string& GetDatasetId() const;

@@ -37,9 +37,13 @@ class Membership final : public MembershipView {
   // Returns the known workers that are not draining, with or without a session.
   size_t CountExpectedWorkers() const;
   size_t CountKnownNodes(NodeRole role) const;
-  // The workers that the cluster was created with and that have never had a session.
+  const std::map<std::string, NodeIdentity>& GetKnownNodes() const { return known_nodes_; }
+  // The configured workers in excess of the known ones.
   void SetUnregisteredWorkerCount(size_t count) { unregistered_worker_count_ = count; }
   size_t GetUnregisteredWorkerCount() const { return unregistered_worker_count_; }
+  // Whether the catalog has ever removed a worker. The unregistered ones may then have left.
+  void RecordWorkerRemoval() { has_removed_worker_ = true; }
+  bool HasRemovedWorker() const { return has_removed_worker_; }
   // Returns the expected workers that have had no session for `min_age`, and that another meta
   // node reaches. Without sessions with most meta nodes, it assumes that they reach all.
   std::set<std::string> ListSilentWorkers(Duration min_age) const;
@@ -163,6 +167,7 @@ class Membership final : public MembershipView {
   ProbeResults probe_results_;
   bool lacks_most_meta_nodes_ = false;  // As of the start of the round.
   size_t unregistered_worker_count_ = 0;
+  bool has_removed_worker_ = false;
   uint64_t sequence_number_ = 0;
   uint64_t tick_count_ = 0;
   uint64_t round_ = 0;

@@ -334,7 +334,7 @@ void TransferQueue::RecordCopy(const Transfer& transfer) {
 
 void TransferQueue::RunRestorerTick() {
   loop_.PostAfter(kRestorerTickInterval, scope_.Bind([this] { RunRestorerTick(); }));
-  restorer_.DetectLosses(membership_.CountKnownNodes(NodeRole::kWorker));
+  restorer_.DetectLosses();
   if (!attempt_) restorer_.ScheduleAttempt(/*has_waiting_transfer=*/!queue_.empty());
   restorer_.AdvanceAttempt(scheduler_.GetJobMemoryUse());
 }

@@ -20,11 +20,11 @@ constexpr size_t kMaxWarnedVersionCount = 10;
 }  // namespace
 
 void Availability::AddToJson(Json& version) const {
-  version["availability"] = std::array{"readable", "restoring", "unreadable"}.at(state);
+  version["availability"] = std::array{"readable", "restoring", "unreadable", "unknown"}.at(state);
   if (!reason.empty()) version["availability_reason"] = reason;
 }
 
-VersionRestorer::VersionRestorer(EventLoop& loop, MetaStore& store, MembershipView& membership,
+VersionRestorer::VersionRestorer(EventLoop& loop, MetaStore& store, Membership& membership,
                                  BlobDirectory& blobs, VersionCatalog& versions,
                                  const KeyValueMap& snapshot, std::function<void()> on_attempt_end)
     : loop_(loop),
@@ -44,8 +44,7 @@ void VersionRestorer::AddCopy(const std::string& digest, const std::string& loca
   }
 }
 
-void VersionRestorer::DetectLosses(size_t known_worker_count) {
-  known_worker_count_ = known_worker_count;
+void VersionRestorer::DetectLosses() {
   copies_.CommitChanges(store_, versions_);
   if (losses_.empty() && blobs_.CountUnderReplicatedVersionShards() == 0) return;
   const std::vector<const ModelVersion*> versions = versions_.ListAllVersions();
@@ -57,6 +56,9 @@ void VersionRestorer::DetectLosses(size_t known_worker_count) {
     const ModelVersion& version = *versions[next_examined_index_++ % versions.size()];
     UpdateLoss(version);
     shard_count += std::max<size_t>(version.ListBlobs().size(), 1);
+  }
+  if (HaveRunningWorkersReported()) {
+    for (auto& [id, loss] : losses_) loss.is_confirmed = true;
   }
   has_workers_ = !ListEligibleWorkers(membership_).empty();
   if (has_workers_) return;
@@ -141,7 +143,17 @@ bool VersionRestorer::HasAllInventories() const {
       std::views::values(membership_.GetNodes()), [this](const NodeRecord& node) {
         return node.identity.role == NodeRole::kWorker && blobs_.HasInventory(node.identity.name);
       });
-  return reported_worker_count >= std::max<size_t>(known_worker_count_, 1);
+  return reported_worker_count >=
+         std::max<size_t>(membership_.CountKnownNodes(NodeRole::kWorker), 1);
+}
+
+// A worker without a session may still run, since this leader may be the one that is cut off.
+bool VersionRestorer::HaveRunningWorkersReported() const {
+  return std::ranges::all_of(
+      std::views::values(membership_.GetKnownNodes()), [this](const NodeIdentity& node) {
+        return node.role != NodeRole::kWorker || blobs_.HasInventory(node.name) ||
+               membership_.HasDied(node) || membership_.IsAnnouncementRefused(node.address);
+      });
 }
 
 // The backoff is for losses that no reader waits for: the storage may have returned since.
@@ -154,7 +166,12 @@ Availability VersionRestorer::GetAvailability(const VersionId& id) const {
   const auto entry = losses_.find(id);
   if (entry == losses_.end() || !entry->second.lacks_shard) return {};
   const Loss& loss = entry->second;
-  const auto describe = [](Availability::State state, const std::string& detail) {
+  const auto describe = [&loss](Availability::State state, const std::string& detail) {
+    if (state == Availability::kUnreadable && !loss.is_confirmed) {
+      return Availability{Availability::kUnknown,
+                          "the leader knows no copy of a shard, but has not heard from a worker "
+                          "that may be running"};
+    }
     return Availability{state, "a shard has no copy on a running node, and " + detail};
   };
   const std::vector<std::string> locations = copies_.ListLocations(loss.digest);
@@ -173,17 +190,17 @@ Availability VersionRestorer::GetAvailability(const VersionId& id) const {
   return describe(Availability::kRestoring, "is being restored from " + location);
 }
 
-std::vector<VersionId> VersionRestorer::ListLostVersions() const {
-  std::vector<VersionId> ids;
-  for (const auto& [id, loss] : losses_) {
-    if (loss.lacks_shard && versions_.HasVersion(id.first, id.second)) ids.push_back(id);
-  }
-  return ids;
+size_t VersionRestorer::CountLostVersions() const {
+  return std::ranges::count_if(losses_, [this](const auto& entry) {
+    const auto& [id, loss] = entry;
+    return loss.lacks_shard && loss.is_confirmed && versions_.HasVersion(id.first, id.second);
+  });
 }
 
 std::vector<std::string> VersionRestorer::ListWarnings() const {
   std::map<std::pair<std::string, Availability::State>, std::vector<uint64_t>> groups;
-  for (const VersionId& id : ListLostVersions()) {
+  for (const auto& [id, loss] : losses_) {
+    if (!loss.lacks_shard || !versions_.HasVersion(id.first, id.second)) continue;
     groups[{id.first, GetAvailability(id).state}].push_back(id.second);
   }
   std::vector<std::string> warnings;
@@ -192,9 +209,10 @@ std::vector<std::string> VersionRestorer::ListWarnings() const {
     const size_t total_count = numbers.size();
     numbers.resize(std::min(total_count, kMaxWarnedVersionCount));
     warnings.push_back(fmt::format(
-        "{}@{}{} cannot be read{}: {}", key.first, fmt::join(numbers, ","),
+        "{}@{}{} {}{}: {}", key.first, fmt::join(numbers, ","),
         total_count > numbers.size() ? fmt::format(" and {} more", total_count - numbers.size())
                                      : "",
+        key.second == Availability::kUnknown ? "cannot be located" : "cannot be read",
         total_count > 1 ? fmt::format("; version {}", numbers.front()) : "",
         GetAvailability({key.first, numbers.front()}).reason));
   }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "coordinator/catalog/version_catalog.h"
+#include "coordinator/membership/membership.h"
 #include "coordinator/transfer/copy_locations.h"
 #include "coordinator/transfer/transfer_attempt.h"
 
@@ -21,6 +22,7 @@ struct Availability {
     kReadable,    // No shard is known to be missing.
     kRestoring,   // A reader should wait. It becomes one of the others in bounded time.
     kUnreadable,  // Until a holder returns, or a later attempt to restore it succeeds.
+    kUnknown,     // It would be kUnreadable, but a worker that has not reported may be running.
   };
 
   // Sets `availability` and `availability_reason` of a version's description or manifest.
@@ -36,14 +38,14 @@ struct Availability {
 class VersionRestorer {
  public:
   // `on_attempt_end` runs before GetAttempt becomes null.
-  VersionRestorer(EventLoop& loop, MetaStore& store, MembershipView& membership,
-                  BlobDirectory& blobs, VersionCatalog& versions, const KeyValueMap& snapshot,
+  VersionRestorer(EventLoop& loop, MetaStore& store, Membership& membership, BlobDirectory& blobs,
+                  VersionCatalog& versions, const KeyValueMap& snapshot,
                   std::function<void()> on_attempt_end);
 
   void AddCopy(const std::string& digest, const std::string& location);
 
   // Call it periodically. Each call examines a bounded number of shards.
-  void DetectLosses(size_t known_worker_count);
+  void DetectLosses();
   // Starts an attempt if one is due. A version that no reader has requested yields to those that
   // one has, and to the owner if it `has_waiting_transfer`.
   void ScheduleAttempt(bool has_waiting_transfer);
@@ -58,9 +60,9 @@ class VersionRestorer {
   // Throws kConflict if neither a publication nor an absent worker can supply a blob for a top-k.
   void RequireKnownItems(const ModelVersion& version);
   Availability GetAvailability(const VersionId& id) const;
-  // Returns the versions that are neither deleted nor readable.
-  std::vector<VersionId> ListLostVersions() const;
-  // Returns one line for each model and Availability::State of those, and one for the readable
+  // Counts the versions that are not deleted, and that no running worker can complete.
+  size_t CountLostVersions() const;
+  // Returns one line for each model and Availability::State but kReadable, and one for the readable
   // versions that lack a blob of their KnownItems.
   std::vector<std::string> ListWarnings() const;
 
@@ -68,8 +70,9 @@ class VersionRestorer {
   // A round tries each location of the version in turn.
   struct Loss {
     std::string digest;
-    TimePoint due_time;        // Of the next attempt.
-    bool lacks_shard = false;  // Otherwise it lacks only a blob of its KnownItems.
+    TimePoint due_time;         // Of the next attempt.
+    bool lacks_shard = false;   // Otherwise it lacks only a blob of its KnownItems.
+    bool is_confirmed = false;  // Since the loss, all running workers have reported their copies.
     bool is_requested = false;
     size_t location_index = 0;
     uint32_t attempt_count = 0;  // At that location, in this round.
@@ -82,13 +85,14 @@ class VersionRestorer {
   Loss* UpdateLoss(const ModelVersion& version);
   void RequestAttempt(Loss& loss) const;
   bool HasAllInventories() const;
+  bool HaveRunningWorkersReported() const;
   void StartAttempt(const VersionId& id, Loss& loss);
   void RecordFailure(const TransferOutcome& outcome);
   void EndAttempt();
 
   EventLoop& loop_;
   MetaStore& store_;
-  MembershipView& membership_;
+  Membership& membership_;
   BlobDirectory& blobs_;
   VersionCatalog& versions_;
   const std::function<void()> on_attempt_end_;
@@ -96,7 +100,6 @@ class VersionRestorer {
   std::map<VersionId, Loss> losses_;
   size_t next_examined_index_ = 0;  // In VersionCatalog::ListAllVersions.
   bool has_workers_ = true;
-  size_t known_worker_count_ = SIZE_MAX;
   std::unique_ptr<TransferAttempt> attempt_;
   VersionId restored_version_;  // That of the attempt.
   ReleaseHandle version_pin_;
