@@ -5,6 +5,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <ranges>
 #include <thread>
 
 #include "base/event_loop.h"
@@ -23,7 +24,8 @@ constexpr int kStatusUnavailable = 503;
 
 }  // namespace
 
-// Sends one call to every meta node, each from its own thread, until one of them leads.
+// Sends one call to every meta node, each from its own thread, until one of them leads. If
+// none that replies does, one follower at a time forwards the call.
 class ApiClient::Race {
  public:
   struct Winner {
@@ -33,7 +35,7 @@ class ApiClient::Race {
 
   Race(HttpClient& http, const std::vector<std::string>& addresses, std::optional<size_t> leader,
        const ApiCall& call, Milliseconds stall_timeout)
-      : http_(http), running_count_(addresses.size()) {
+      : http_(http), node_count_(addresses.size()), running_count_(addresses.size()) {
     for (size_t index = 0; index < addresses.size(); ++index) {
       HttpCall request{.method = call.method,
                        .url = "https://" + addresses[index] + call.path,
@@ -65,24 +67,66 @@ class ApiClient::Race {
   bool HasEnded() const { return running_count_ == 0; }
 
  private:
+  // Both are empty unless the node has replied as a follower.
+  struct FollowerReply {
+    std::string node_name;
+    std::string leader_name;
+  };
+
+  // A leader that may be handling the call, or that replies, must not get it a second time.
+  bool ShouldForward(size_t index) const {
+    if (forwarder_index_ || replies_.size() < node_count_ ||
+        refusals_.size() > refusals_.count(index))
+      return false;
+    const std::string& leader_name = replies_.at(index).leader_name;
+    return !leader_name.empty() &&
+           std::ranges::count(std::views::values(replies_), leader_name, &FollowerReply::node_name) == 0;
+  }
+
+  // `error_body` is that of a 503.
+  void RecordFailure(size_t index, const Error& error, const std::optional<Json>& error_body) {
+    last_failure_ = error.what();
+    const bool was_forwarded = forwarder_index_ == index;
+    if (was_forwarded) forwarder_index_.reset();
+    if (error_body && last_failure_ != kFollowerError) {
+      refusals_[index] = last_failure_;
+      if (!was_forwarded) replies_[index] = {};
+      return;
+    }
+    refusals_.erase(index);
+    const auto get_name = [&](const char* key) {
+      return error_body && error_body->contains(key) && error_body->at(key).is_string()
+                 ? error_body->at(key).get<std::string>()
+                 : "";
+    };
+    // After a failure to forward, another follower has the next turn.
+    replies_[index] = {get_name("node"), was_forwarded ? "" : get_name("leader")};
+  }
+
   void RunContender(size_t index, const HttpCall& request, Milliseconds delay) {
     std::unique_lock lock(mutex_);
     for (; !changed_.wait_for(lock, delay, [&] { return is_decided_.load(); });
          delay = kRetryInterval) {
+      HttpCall call = request;
+      if (ShouldForward(index)) {
+        forwarder_index_ = index;
+        call.url += fmt::format("{}{}={}", call.url.find('?') == std::string::npos ? '?' : '&',
+                                kForwardParameter, EncodeUrlComponent(replies_.at(index).leader_name));
+      }
       lock.unlock();
-      bool has_replied = false;
+      std::optional<Json> error_body;
       try {
-        HttpResponse response = http_.Send(request);
-        has_replied = true;
-        if (response.status == kStatusUnavailable) response.ThrowIfFailed();
+        HttpResponse response = http_.Send(call);
+        if (response.status == kStatusUnavailable) {
+          error_body = ParseJsonText(response.body.AsText(), /*allow_exceptions=*/false);
+          response.ThrowIfFailed();
+        }
         lock.lock();
         if (!is_decided_.exchange(true)) winner_ = Winner{index, std::move(response)};
       } catch (...) {
         const Error error = GetCurrentError();
         lock.lock();
-        last_failure_ = error.what();
-        refusals_.erase(index);
-        if (has_replied && last_failure_ != kFollowerError) refusals_[index] = last_failure_;
+        RecordFailure(index, error, error_body);
         // An untrusted certificate rules out this address only.
         if (error.GetCode() != ErrorCode::kUnavailable) {
           fatal_error_ = error;
@@ -95,6 +139,7 @@ class ApiClient::Race {
   }
 
   HttpClient& http_;
+  const size_t node_count_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::atomic<bool> is_decided_ = false;
@@ -103,6 +148,8 @@ class ApiClient::Race {
   std::optional<Error> fatal_error_;
   std::string last_failure_ = "no meta node replied";
   std::map<size_t, std::string> refusals_;  // By node: its last reply, unless it is a follower.
+  std::map<size_t, FollowerReply> replies_;  // By node, once a call to it has ended.
+  std::optional<size_t> forwarder_index_;
   std::vector<std::jthread> threads_;
 };
 

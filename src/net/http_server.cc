@@ -177,23 +177,32 @@ httplib::Server::HandlerResponse CheckAccess(const HttpServerOptions& options,
   return httplib::Server::HandlerResponse::Handled;
 }
 
-HttpResponse CallHandler(const HttpHandler& handler, const httplib::Request& request) {
+HttpResponse CaptureResponse(const std::function<HttpResponse()>& compute) {
   try {
-    return handler({{request.path_params.begin(), request.path_params.end()},
-                    {request.params.begin(), request.params.end()},
-                    Buffer::CopyFrom(request.body)});
+    return compute();
   } catch (...) {
     return HttpResponse::FromError(GetCurrentError());
   }
 }
 
-httplib::Server::Handler AdaptHandler(HttpHandler handler) {
-  return
-      [handler = std::move(handler)](const httplib::Request& request, httplib::Response& response) {
-        WriteResponse(CallHandler(handler, request), response);
-        // httplib answers a Range header with status 206 only if the handler left the status unset.
-        if (response.status == 200) response.status = -1;
-      };
+// `filter` outlives the result.
+httplib::Server::Handler AdaptHandler(HttpHandler handler, const HttpResponseFilter& filter) {
+  return [handler = std::move(handler), &filter](const httplib::Request& source,
+                                                 httplib::Response& response) {
+    const HttpResponse result = CaptureResponse([&] {
+      const HttpRequest request{{source.path_params.begin(), source.path_params.end()},
+                                {source.params.begin(), source.params.end()},
+                                Buffer::CopyFrom(source.body),
+                                source.method,
+                                source.target,
+                                source.is_connection_closed};
+      return filter ? filter(request, CaptureResponse([&] { return handler(request); }))
+                    : handler(request);
+    });
+    WriteResponse(result, response);
+    // httplib answers a Range header with status 206 only if the handler left the status unset.
+    if (response.status == 200) response.status = -1;
+  };
 }
 
 }  // namespace
@@ -209,6 +218,7 @@ class HttpServer::State {
   int port = 0;
   std::thread accept_thread;
   HttpServerOptions options;  // With the derived tokens.
+  HttpResponseFilter response_filter;
 };
 
 HttpServer::HttpServer(const HttpServerOptions& options)
@@ -256,7 +266,7 @@ void HttpServer::AddRoute(const std::string& method, const std::string& pattern,
                           HttpHandler handler) {
   DSGD_CHECK(method == "GET" || method == "POST", "unsupported method {}", method);
   const httplib::Server::Handler adapter =
-      [state = state_.get(), serve = AdaptHandler(std::move(handler))](
+      [state = state_.get(), serve = AdaptHandler(std::move(handler), state_->response_filter)](
           const httplib::Request& request, httplib::Response& response) {
         if (GetAccess(state->options, request) != Access::kAll)
           return WriteError(403, kReadTokenError, response);
@@ -272,12 +282,16 @@ void HttpServer::AddRoute(const std::string& method, const std::string& pattern,
 }
 
 void HttpServer::AddStatusRoute(const std::string& pattern, HttpHandler handler) {
-  state_->server.Get(pattern, AdaptHandler(std::move(handler)));
+  state_->server.Get(pattern, AdaptHandler(std::move(handler), state_->response_filter));
 }
 
 // CheckAccess refuses a POST with a derived token.
 void HttpServer::AddUploadRoute(const std::string& pattern, HttpHandler handler) {
-  state_->server.Post(pattern, AdaptHandler(std::move(handler)));
+  state_->server.Post(pattern, AdaptHandler(std::move(handler), state_->response_filter));
+}
+
+void HttpServer::SetResponseFilter(HttpResponseFilter filter) {
+  state_->response_filter = std::move(filter);
 }
 
 void HttpServer::Start() {

@@ -17,11 +17,17 @@ struct HttpRequest {
   std::map<std::string, std::string> path_parameters;  // Decoded; by the names in the pattern.
   std::map<std::string, std::string> query;            // Decoded.
   Buffer body;
+  std::string method;
+  std::string target;                          // The path and the query, as they were sent.
+  std::function<bool()> is_connection_closed;  // By the client.
 };
 
 // Runs on a server thread, concurrently with other handlers, and may block. If it throws, the reply
 // is HttpResponse::FromError.
 using HttpHandler = std::function<HttpResponse(const HttpRequest&)>;
+
+// Returns the response to send, given that of the request's handler. It runs as a handler does.
+using HttpResponseFilter = std::function<HttpResponse(const HttpRequest&, HttpResponse)>;
 
 inline constexpr size_t kMaxUploadBytes = size_t{1} << 30;
 
@@ -50,6 +56,8 @@ class HttpServer {
   void AddStatusRoute(const std::string& pattern, HttpHandler handler);
   // Adds a POST route whose body may have kMaxUploadBytes, instead of `max_request_bytes`.
   void AddUploadRoute(const std::string& pattern, HttpHandler handler);
+  // It applies to all routes, and only to requests whose token allows the route.
+  void SetResponseFilter(HttpResponseFilter filter);
   void Start();
 
   uint16_t GetPort() const;

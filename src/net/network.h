@@ -30,6 +30,7 @@ enum class Channel : uint8_t {
   kBlobs,
   kSupervisor,      // Between the etcd supervisors of meta nodes.
   kStoredSegments,  // Copies of the segments of suspended jobs.
+  kClock,           // Between meta nodes: see ClusterClock.
   kFirstSubflow,    // This and the following ones carry the chunks of StripedNetwork.
 };
 inline constexpr size_t kSubflowCount = 6;

@@ -1,4 +1,5 @@
 #include "coordinator/api/coordinator_service.h"
+#include "meta/cluster_clock.h"
 #include "meta/meta_service.h"
 #include "net/address.h"
 #include "node/node_main.h"
@@ -38,8 +39,12 @@ MetaServiceConfig MakeMetaServiceConfig(const NodeConfig& config, bool force_rec
 void RunMetaNode(const NodeConfig& config, bool force_recovery) {
   SetUpNodeProcess(config.name);
   NodeRuntime runtime(config);
+  std::vector<Address> meta_addresses;
+  meta_addresses.reserve(config.meta_nodes.size());
+  for (const MetaNodeAddress& node : config.meta_nodes) meta_addresses.push_back(node.peer_address);
+  ClusterClock clock(runtime.loop, runtime.network, std::move(meta_addresses));
   CoordinatorService coordinator(
-      {.loop = runtime.loop,
+      {.loop = clock,
        .executor = runtime.compute_pool,
        .network = runtime.network,
        .link = runtime.link,
@@ -52,7 +57,7 @@ void RunMetaNode(const NodeConfig& config, bool force_recovery) {
        .http_client_options = {.tls = {.ca_pem = runtime.credentials.ca_pem},
                                .token = config.token}});
   coordinator.RegisterRoutes(runtime.http_server);
-  const MetaService meta(MakeMetaServiceConfig(config, force_recovery), runtime.loop,
+  const MetaService meta(MakeMetaServiceConfig(config, force_recovery), clock,
                          runtime.network, coordinator.GetLeadershipCallbacks());
   runtime.link.SetJoiningReasonSource(
       [&meta] { return meta.IsVoting() ? std::string() : meta.DescribeMemberState(); });

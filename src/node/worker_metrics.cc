@@ -15,7 +15,7 @@ namespace {
 constexpr std::array kChannelNames = {"heartbeat",        "heartbeat_reply", "to_coordinator",
                                       "from_coordinator", "training",        "progress",
                                       "repair",           "ingest",          "blobs",
-                                      "supervisor",       "stored_segments"};
+                                      "supervisor",       "stored_segments", "clock"};
 static_assert(kChannelNames.size() == static_cast<size_t>(Channel::kFirstSubflow));
 
 // Runs on the event loop.

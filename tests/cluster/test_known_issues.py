@@ -38,26 +38,6 @@ def test_a_high_rank_that_fits_the_memory_limit_is_accepted(start_cluster):
     check_behavior(result.returncode == 0, result.stderr)
 
 
-@mark_known_issue("followers redirect to the leader, and do not forward")
-def test_a_client_that_reaches_only_followers_gets_an_answer(start_cluster, tmp_path):
-    cluster = start_cluster(1, "--meta-nodes=3")
-    closed_address = f"127.0.0.1:{find_free_ports(1)[0]}"
-
-    def list_jobs_without_leader():
-        """Returns the CompletedProcess, or None if there was an election meanwhile."""
-        term = cluster.get_status()["term"]
-        leader_address = cluster.read_config(cluster.get_leader())["http_address"]
-        path = tmp_path / "client.json"
-        path.write_text(cluster.cluster_file.read_text().replace(leader_address, closed_address))
-        options = ["--cluster", path, "--cluster-timeout=3"]
-        result = run_dsgd("job", "list", *options, expected_exit_code=None)
-        return result if cluster.get_status()["term"] == term else None
-
-    result = wait_until(list_jobs_without_leader, "a request without an election")
-    assert result.returncode in (0, 3), result.stderr
-    check_behavior(result.returncode == 0, result.stderr)
-
-
 @mark_known_issue("the page derives 'running' from the position in the queue")
 def test_the_status_page_gives_a_job_without_workers_one_state(start_cluster):
     cluster = start_cluster(1, "--meta-nodes=1")

@@ -88,7 +88,6 @@ class JobSequenceTest : public testing::Test {
       .max_disk_delay = 1ms,
       .max_etcd_latency = 1ms,
       .inputs = {{kRatings, OpenInputSource({.inputs = {kRatings}}, Objective::kRatings, {})}}};
-  std::unique_ptr<SimulatedProcess> leader_loop;  // If set, it must outlive `cluster`.
   std::optional<SimulatedCluster> cluster;
 };
 

@@ -84,30 +84,6 @@ TEST_F(KnownIssueTest, ANewFileFailsAJobThatIngestsAgainBeforeTraining) {
   EXPECT_THAT(run_job(1000).at("error").dump(), HasSubstr("input has changed"));
 }
 
-// journal/bugs/operations/fast-clock-fails-jobs.md
-TEST_F(KnownIssueTest, ALeaderWhoseClockIsAheadFailsAJobBeforeItsDeadline) {
-  struct ProcessWithClockOffset : SimulatedProcess {
-    using SimulatedProcess::SimulatedProcess;
-    int64_t GetUnixMilliseconds() const override {
-      return SimulatedProcess::GetUnixMilliseconds() + 3h / 1ms;
-    }
-  };
-  StartCluster(0);
-  JobRequest request = CreateRequest();
-  request.deadline_seconds = 7200;
-  const std::string job_id = SubmitJob(request);
-  leader_loop = std::make_unique<ProcessWithClockOffset>(simulator);
-  cluster->on_elected = [&](const std::string& name) {
-    SimulatedCluster::Process& process = *cluster->FindProcess(name);
-    process.leader.reset();
-    process.leader = std::make_unique<SimulatedCluster::Leader>(
-        cluster->etcd, *leader_loop, process.network, scenario.relay_group_count);
-  };
-  CrashNode(cluster->GetLeaderName());
-  simulator.RunFor(10s);
-  EXPECT_THAT(GetStatus(job_id).at("error").dump(), HasSubstr("the deadline of 7200 s passed"));
-}
-
 // journal/bugs/memory/small-workers-fail-job.md
 TEST_F(KnownIssueTest, ThreeAdditionalWorkersWithLittleMemoryFailAJob) {
   scenario.memory_limit_bytes = 1 << 30;

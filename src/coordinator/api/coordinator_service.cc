@@ -52,7 +52,7 @@ std::optional<ClusterOverview> ReadIfAvailable(const std::function<ClusterOvervi
 CoordinatorService::CoordinatorService(CoordinatorServiceContext context)
     : context_(std::move(context)),
       gateway_(context_.loop, context_.election_timeout),
-      leader_client_(context_.http_client_options) {}
+      proxy_(gateway_, context_.link, context_.meta_nodes, context_.http_client_options) {}
 
 void CoordinatorService::StartTerm(MetaStore& store, KeyValueMap snapshot) {
   term_.emplace(
@@ -100,21 +100,13 @@ HttpResponse CoordinatorService::ServeStatusPage(const HttpRequest& request) {
 }
 
 ClusterOverview CoordinatorService::ReadOverviewFromLeader(const std::string& job_id) {
-  const std::string leader = gateway_.CallOnLoop([this] { return FindOtherLeader(); });
-  if (leader.empty()) return ReadOverview(gateway_, job_id);
-  const HttpResponse response = leader_client_.Send(
-      {.url = fmt::format("https://{}{}?job={}", leader, kOverviewPath, EncodeUrlComponent(job_id)),
+  const NodeIdentity* leader = proxy_.FindLeader();
+  if (leader == nullptr) return ReadOverview(gateway_, job_id);
+  const HttpResponse response = proxy_.Send(
+      {.url = fmt::format("https://{}{}?job={}", leader->http_address, kOverviewPath, EncodeUrlComponent(job_id)),
        .timeout = kLeaderTimeout});
   response.ThrowIfFailed();
   return response.ParseJson();
-}
-
-// Returns the leader's HTTP address, or an empty string.
-std::string CoordinatorService::FindOtherLeader() const {
-  const Address& leader = context_.link.GetLeaderAddress();
-  if (!context_.link.HasLease() || leader == context_.network.GetLocalAddress()) return "";
-  const auto node = std::ranges::find(context_.meta_nodes, leader, &NodeIdentity::address);
-  return node == context_.meta_nodes.end() ? "" : node->http_address;
 }
 
 LeadershipCallbacks CoordinatorService::GetLeadershipCallbacks() {
@@ -126,6 +118,7 @@ LeadershipCallbacks CoordinatorService::GetLeadershipCallbacks() {
 }
 
 void CoordinatorService::RegisterRoutes(HttpServer& server) {
+  server.SetResponseFilter(std::bind_front(&LeaderProxy::FilterResponse, &proxy_));
   RegisterApiRoutes(server, gateway_, context_.allowed_roots);
   RegisterCandidateRoutes(server, gateway_);
   RegisterCatalogRoutes(server, gateway_, term_);

@@ -9,6 +9,7 @@
 #include "base/event_loop.h"
 #include "base/executor.h"
 #include "coordinator/api/coordinator_gateway.h"
+#include "coordinator/api/leader_proxy.h"
 #include "coordinator/catalog_term.h"
 #include "io/input_source.h"
 #include "meta/meta_store.h"
@@ -19,9 +20,7 @@
 
 namespace dsgd {
 
-class HttpServer;
 struct ClusterOverview;
-struct HttpRequest;
 
 struct CoordinatorServiceContext {
   EventLoop& loop;
@@ -35,7 +34,7 @@ struct CoordinatorServiceContext {
   size_t initial_worker_count = 0;  // As in NodeConfig.
   ElectionTimeout election_timeout;
   AllowedRoots allowed_roots;             // A job with an input outside them is refused.
-  HttpClientOptions http_client_options;  // For the status page's requests to the leader.
+  HttpClientOptions http_client_options;  // For LeaderProxy.
 };
 
 // Lives as long as the process; it must outlive the HTTP server's threads. Create it on the loop,
@@ -55,12 +54,11 @@ class CoordinatorService {
   HttpResponse ServeMetrics();
   HttpResponse ServeStatusPage(const HttpRequest& request);
   ClusterOverview ReadOverviewFromLeader(const std::string& job_id);
-  std::string FindOtherLeader() const;
 
   CoordinatorServiceContext context_;
   std::optional<CatalogTerm> term_;  // It outlives the gateway's coordinator.
   CoordinatorGateway gateway_;
-  HttpClient leader_client_;
+  LeaderProxy proxy_;
   CallbackScope scope_;
 };
 

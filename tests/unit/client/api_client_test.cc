@@ -83,6 +83,21 @@ class ApiClientTest : public ::testing::Test {
   std::vector<std::unique_ptr<HttpServer>> servers_;
 };
 
+TEST_F(ApiClientTest, AsksNoFollowerToForwardWhileTheLeaderHandlesTheCall) {
+  StartMeta([this](const HttpRequest&) {
+    for (size_t count = 0; (count = request_count_) < 5;) request_count_.wait(count);
+    return HttpResponse::FromJson("leader");
+  });
+  StartMeta([this](const HttpRequest& request) {
+    EXPECT_FALSE(request.query.contains(kForwardParameter));
+    ++request_count_;
+    request_count_.notify_all();
+    return HttpResponse::FromJson({{"error", kFollowerError}, {"node", "b"}, {"leader", "a"}}, 503);
+  });
+  config_.election_timeout = {50'000};  // The call to the leader does not time out.
+  EXPECT_EQ(ApiClient(config_, 60s).Get("/v1/jobs/1"), "leader");
+}
+
 TEST_F(ApiClientTest, WaitsForASlowLeaderInProportionToTheElectionTimeout) {
   StartMeta([](const HttpRequest&) {
     std::this_thread::sleep_for(7s);
