@@ -79,8 +79,8 @@ class ApiClient::Race {
         refusals_.size() > refusals_.count(index))
       return false;
     const std::string& leader_name = replies_.at(index).leader_name;
-    return !leader_name.empty() &&
-           std::ranges::count(std::views::values(replies_), leader_name, &FollowerReply::node_name) == 0;
+    return !leader_name.empty() && std::ranges::count(std::views::values(replies_), leader_name,
+                                                      &FollowerReply::node_name) == 0;
   }
 
   // `error_body` is that of a 503.
@@ -110,8 +110,9 @@ class ApiClient::Race {
       HttpCall call = request;
       if (ShouldForward(index)) {
         forwarder_index_ = index;
-        call.url += fmt::format("{}{}={}", call.url.find('?') == std::string::npos ? '?' : '&',
-                                kForwardParameter, EncodeUrlComponent(replies_.at(index).leader_name));
+        call.url +=
+            fmt::format("{}{}={}", call.url.find('?') == std::string::npos ? '?' : '&',
+                        kForwardParameter, EncodeUrlComponent(replies_.at(index).leader_name));
       }
       lock.unlock();
       std::optional<Json> error_body;
@@ -147,7 +148,7 @@ class ApiClient::Race {
   std::optional<Winner> winner_;
   std::optional<Error> fatal_error_;
   std::string last_failure_ = "no meta node replied";
-  std::map<size_t, std::string> refusals_;  // By node: its last reply, unless it is a follower.
+  std::map<size_t, std::string> refusals_;   // By node: its last reply, unless it is a follower.
   std::map<size_t, FollowerReply> replies_;  // By node, once a call to it has ended.
   std::optional<size_t> forwarder_index_;
   std::vector<std::jthread> threads_;

@@ -36,7 +36,8 @@ int64_t ClusterClock::ComputeCorrection(int64_t local_ms) const {
   const int64_t local_offset_ms = local_ms - GetTime().time_since_epoch() / 1ms;
   std::vector<int64_t> differences = {0};
   const std::lock_guard lock(mutex_);
-  for (const auto& [peer, offset_ms] : offsets_ms_) differences.push_back(offset_ms - local_offset_ms);
+  for (const auto& [peer, offset_ms] : offsets_ms_)
+    differences.push_back(offset_ms - local_offset_ms);
   std::ranges::sort(differences);
   // An even number of clocks has two medians, and any time between them is as good.
   const int64_t correction_ms = std::clamp<int64_t>(0, differences[(differences.size() - 1) / 2],
@@ -49,7 +50,8 @@ void ClusterClock::SendProbes() {
     network_.Disconnect(peer, Channel::kClock);
   proto::meta::ClockProbe probe;
   probe.set_sent_at_ns(GetTime().time_since_epoch() / 1ns);
-  for (const Address& peer : peers_) network_.Send(peer, Channel::kClock, {probe.SerializeAsString()});
+  for (const Address& peer : peers_)
+    network_.Send(peer, Channel::kClock, {probe.SerializeAsString()});
   const int64_t correction_ms = ComputeCorrection(loop_.GetUnixMilliseconds());
   if (!std::exchange(is_corrected_, correction_ms != 0) && is_corrected_) {
     spdlog::warn("this node's clock is {} s {} the median of the meta nodes, which it uses instead",

@@ -57,8 +57,8 @@ void RunMetaNode(const NodeConfig& config, bool force_recovery) {
        .http_client_options = {.tls = {.ca_pem = runtime.credentials.ca_pem},
                                .token = config.token}});
   coordinator.RegisterRoutes(runtime.http_server);
-  const MetaService meta(MakeMetaServiceConfig(config, force_recovery), clock,
-                         runtime.network, coordinator.GetLeadershipCallbacks());
+  const MetaService meta(MakeMetaServiceConfig(config, force_recovery), clock, runtime.network,
+                         coordinator.GetLeadershipCallbacks());
   runtime.link.SetJoiningReasonSource(
       [&meta] { return meta.IsVoting() ? std::string() : meta.DescribeMemberState(); });
   runtime.Serve();

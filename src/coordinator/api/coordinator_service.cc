@@ -102,9 +102,10 @@ HttpResponse CoordinatorService::ServeStatusPage(const HttpRequest& request) {
 ClusterOverview CoordinatorService::ReadOverviewFromLeader(const std::string& job_id) {
   const NodeIdentity* leader = proxy_.FindLeader();
   if (leader == nullptr) return ReadOverview(gateway_, job_id);
-  const HttpResponse response = proxy_.Send(
-      {.url = fmt::format("https://{}{}?job={}", leader->http_address, kOverviewPath, EncodeUrlComponent(job_id)),
-       .timeout = kLeaderTimeout});
+  const HttpResponse response =
+      proxy_.Send({.url = fmt::format("https://{}{}?job={}", leader->http_address, kOverviewPath,
+                                      EncodeUrlComponent(job_id)),
+                   .timeout = kLeaderTimeout});
   response.ThrowIfFailed();
   return response.ParseJson();
 }

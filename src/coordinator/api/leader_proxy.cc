@@ -21,8 +21,8 @@ bool IsFollowerError(const HttpResponse& response) {
 }  // namespace
 
 const NodeIdentity* LeaderProxy::FindLeader() {
-  const Address address =
-      gateway_.CallOnLoop([&link = link_] { return link.HasLease() ? link.GetLeaderAddress() : ""; });
+  const Address address = gateway_.CallOnLoop(
+      [&link = link_] { return link.HasLease() ? link.GetLeaderAddress() : ""; });
   const auto node = std::ranges::find(meta_nodes_, address, &NodeIdentity::address);
   return node == meta_nodes_.end() || address == link_.GetIdentity().address ? nullptr : &*node;
 }
@@ -45,8 +45,9 @@ std::optional<HttpResponse> LeaderProxy::ForwardRequest(const HttpRequest& reque
                                                         const NodeIdentity& leader) {
   const auto is_cancelled = [&] {
     try {
-      return request.is_connection_closed() ||
-             gateway_.CallOnLoop([&link = link_] { return link.GetLeaderAddress(); }) != leader.address;
+      return request.is_connection_closed() || gateway_.CallOnLoop([&link = link_] {
+        return link.GetLeaderAddress();
+      }) != leader.address;
     } catch (const Error&) {
       return true;
     }

@@ -18,7 +18,10 @@ class LeaderProxy {
  public:
   LeaderProxy(CoordinatorGateway& gateway, const CoordinatorLink& link,
               const std::vector<NodeIdentity>& meta_nodes, HttpClientOptions client_options)
-      : gateway_(gateway), link_(link), meta_nodes_(meta_nodes), client_(std::move(client_options)) {}
+      : gateway_(gateway),
+        link_(link),
+        meta_nodes_(meta_nodes),
+        client_(std::move(client_options)) {}
 
   // Returns the leader if it is another node and this one has its lease, or else null.
   const NodeIdentity* FindLeader();
@@ -28,7 +31,8 @@ class LeaderProxy {
   HttpResponse FilterResponse(const HttpRequest& request, HttpResponse response);
 
  private:
-  std::optional<HttpResponse> ForwardRequest(const HttpRequest& request, const NodeIdentity& leader);
+  std::optional<HttpResponse> ForwardRequest(const HttpRequest& request,
+                                             const NodeIdentity& leader);
 
   CoordinatorGateway& gateway_;
   const CoordinatorLink& link_;
