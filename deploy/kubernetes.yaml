@@ -10,7 +10,9 @@
 #   kubectl -n dsgd create secret generic worker --from-file=prod/config/worker-shared
 #   kubectl -n dsgd exec -i meta-0 -- dsgd cluster create --cluster /dev/stdin < prod/cluster.json
 #
-# After scaling the workers down, delete the claims that they leave, which have users' data.
+# To upgrade, read the changelog, scale meta and then worker to 0 replicas, and apply the new image.
+# Releases refuse each other, so a Deployment of 0.6.0 must be drained before the image changes.
+# After scaling the workers down for good, delete the claims that they leave, which have users' data.
 # Put any AWS_* variables into a secret named environment. Clients must reach the pods' addresses.
 apiVersion: v1
 kind: Namespace

@@ -63,6 +63,13 @@ def test_the_kubelet_cannot_reclaim_a_data_directory():
         assert "metadata: {name: data}" in claims
 
 
+def test_the_upgrade_drains_the_deployment_before_the_image_changes():
+    """Releases refuse each other, so no handover empties an emptyDir afterwards."""
+    changelog = (REPOSITORY / "CHANGELOG.md").read_text()
+    steps = re.search(r"\| Use `kubernetes.yaml` \|(.*)", changelog)[1]
+    assert re.search("old image.*cluster drain.*delete the Deployment.*`drained`.*upgrade", steps)
+
+
 def test_the_probes_resolve_no_name(start_cluster, tmp_path):
     cluster = start_cluster(1, "--meta-nodes", 1)
     for name in cluster.list_nodes():
