@@ -7,8 +7,7 @@ Each test asserts the correct behavior, and is a strict expected failure. Only i
 import re
 
 import pytest
-from support.local_cluster import run_dsgd, wait_until
-from support.local_cluster import run_dsgd_json, wait_until
+from support.local_cluster import wait_until
 from support.s3_server import run_proxy, s3_server  # noqa: F401
 
 RATINGS = b"user_id,item_id,value\n1,1,3\n1,2,4\n2,1,5\n"
