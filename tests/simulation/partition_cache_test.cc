@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/proto.h"
 #include "simulation/job_sequence_test.h"
 #include "simulation/planted_bugs.h"
 
@@ -75,6 +76,45 @@ TEST_F(CachedNightTest, ALostDiskGetsItsSnapshotsBack) {
     EXPECT_EQ(CountSnapshots(), 12);
   }
   EXPECT_EQ(FinishNight(SubmitNight(2)), 4);
+}
+
+TEST_F(CachedNightTest, AStandbyOfTheSlotsSegmentHasTheCopy) {
+  StartCluster(6);
+  FinishNight(SubmitNight(1));
+  EXPECT_THAT(
+      cluster->FindProcess("worker-1")->segment_files.ListFiles(),
+      testing::Contains(testing::Field(&FileEntry::name, testing::EndsWith("-1000002.copy"))));
+}
+
+TEST_F(CachedNightTest, SeveralPartsOfACopyAreUnderWayAtOnce) {
+  StartCluster(2);
+  int pending_count = 0;
+  int max_pending_count = 0;
+  cluster->links.on_send = [&](const Address& sender, const Address&, Channel channel,
+                               Packet& packet) {
+    if (channel != Channel::kStoredSegments ||
+        ParseProto<proto::store::SegmentPartTransfer>(packet.header).has_offered_snapshot())
+      return;
+    pending_count += sender == "worker-1" ? 1 : -1;
+    max_pending_count = std::max(max_pending_count, pending_count);
+  };
+  SnapshotLabel label;
+  for (const char* name : {"worker-0", "worker-1"}) {
+    label.add_holders(name);
+    cluster->FindProcess(name)->segments->RetainDatasets({"a"});
+  }
+  std::vector<Buffer> parts;
+  for (const char letter : std::string_view("abcdefg"))
+    parts.push_back(Buffer::CopyFrom(std::string(4 << 20, letter)));
+  cluster->FindProcess("worker-0")->segments->StoreSnapshot("a", 0, label, parts);
+  simulator.RunFor(5s);
+  EXPECT_EQ(max_pending_count, 4);
+  std::vector<Buffer> copied_parts;
+  cluster->FindProcess("worker-1")->segments->LoadSnapshot("a-1000000", [&](auto buffers) {
+    copied_parts = std::move(buffers);
+  });
+  simulator.RunFor(1s);
+  EXPECT_TRUE(std::ranges::equal(copied_parts, parts, {}, &Buffer::AsText, &Buffer::AsText));
 }
 
 TEST_F(CachedNightTest, TwoLostDisksCostOneNight) {

@@ -4,11 +4,11 @@
 
 **Cause.** A snapshot had one copy, and its users are spread over all files.
 
-**Fix.** A snapshot's label names two holders: the worker on which its slot started, and the next one on another host. While no job runs, a worker offers its snapshots to their other holders
+**Fix.** A snapshot's label names two holders: the worker on which its slot started, and a neighbour on another host. While no job runs, a worker offers its snapshots to their other holders
 every 2 s, and one that lacks a snapshot copies it, one part at a time. So a worker that returns with an empty disk also gets its own back, and the coordinator stores nothing.
 
 - A job cancels a copy under way, and reads only a copy's header unless a source is lost. The copy's holder then sends it, or runs the lost slot itself.
-- A copy is an entry of its dataset, so it is deleted with its version. It is admitted within the cache's half of the free space, and evicted before any own snapshot.
+- A copy is an entry of its dataset, so it is deleted with its version. It is evicted before any own snapshot.
 - A copy is replaced only by a newer copy. A worker that loses its new snapshot before the commit thus leaves the previous night's, unless that version is deleted.
 
 | Option | Why not |
@@ -30,7 +30,23 @@ The builds alternated, and the later one has other changes too. A worker is kill
 The copies double the snapshots' 195 MB, and take about 0.8 CPU seconds between the jobs. The larger night still takes 1.3 to 1.4 times as long with a fault, so **the aim of 1.2 is not shown**.
 At full size, the copy of 4 GB needs 32 s between two hosts at 125 MB/s, unless its holder runs the slot. That was not measured.
 
-**Limits.** Jobs that follow each other at once make no copies. A disk needs twice the space of both snapshots beside its versions, so 24 GB have room with one version of 7 GB, and not with two.
+**Limits.** Jobs that follow each other at once make no copies. A disk needs 4/3 of the space of both snapshots beside its versions, so 24 GB have room for two of 4.5 GB with one version of 7 GB, and not with two.
 With `--keep-versions 1`, a disk that is lost during training costs the next night a full read (`KnownIssueCacheTest`).
 
 **Tests.** `CachedNightTest.*`, `PartitionCacheTest.ACopyIsLoadedOnlyInPlaceOfALostSnapshot`, `SnapshotStoreTest.ACopy*` and `AttemptControllerTest.ALostSlotSoonMovesToTheCopyOfItsSnapshot`.
+
+## At full size there was no copy
+
+On [64 machines](../../measurements/where-the-time-goes.md) a night with a lost worker still read all days. The causes, from the code:
+
+| Cause | Fix |
+|---|---|
+| A copy could not evict the segments of its own dataset, and the cache had half of the space: 12 GB against 9.5 | A copy evicts any segments except a suspended job's. Snapshots and copies may take three quarters. A worker logs each copy, or why it has no room |
+| Each part of 4 to 8 MB was read, sent and synced before the next was requested: about 70 s for 4 GB (calculated) | Four parts are requested at once, so the link sets the time |
+| The holder was the next worker, which has no replica of the slot's segment, so that segment was built there and then moved away | The holder is the preceding worker, its first standby. |
+| A silent worker was awaited twice: for half of its loss, and then for its return | The silence counts towards the second timeout |
+| A worker's first slot did not know that a second had joined it. At the memory limit it would have failed the job, or repeated the ingest without the cache | Either slot ends the attempt, and the next one divides the users evenly |
+
+`kMoveCost` rose from 0.6 to 1.2 nights of training, since training now takes about half as long and moving the caches does not.
+
+**Tests.** `SnapshotStoreTest.ACopyTakesTheSpaceOfItsDatasetsSegments`, `CachedNightTest.AStandbyOfTheSlotsSegmentHasTheCopy`, `CachedNightTest.SeveralPartsOfACopyAreUnderWayAtOnce` and `AttemptControllerTest.ALostSlotDoesNotWaitAgainForAWorkerThatWasSilent`.

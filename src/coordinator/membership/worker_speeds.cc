@@ -17,9 +17,9 @@ constexpr double kSpeedScale = 100;  // Node.speed of one median CPU.
 // A measured speed within this factor of the median may be noise.
 constexpr double kSpeedTolerance = 1.25;
 constexpr double kMaxShareRatio = 1.15;  // Smaller changes of a worker's share are ignored.
-// Moving every worker's cached partitions and shards takes about this part of a large night's
+// Moving every worker's cached partitions and shards takes about this multiple of a large night's
 // training (journal/design/partition-cache.md).
-constexpr double kMoveCost = 0.6;
+constexpr double kMoveCost = 1.2;
 // A job cannot show what a worker that it left out would have gained.
 constexpr double kMinRegretPerJob = kMoveCost / 14;
 // A job in which a worker was busy for this long weighs as much as all earlier ones.

@@ -126,8 +126,9 @@ AttemptStep AttemptController::AwaitIngest(const RunState& state, TimePoint now)
   }
   is_ingesting_ = slots.IsIngestNeeded();
   const Duration return_timeout = is_ingesting_ ? slots.ComputeReturnTimeout() : Duration();
-  if (return_timeout == Duration()) slot_absent_since_.reset();
-  if (return_timeout > Duration() && !slot_absent_since_) slot_absent_since_ = now;
+  const bool has_absent_host = return_timeout > Duration() || slots.HasSilentHost();
+  slot_absent_since_ =
+      has_absent_host ? std::optional(slot_absent_since_.value_or(now)) : std::nullopt;
   if (slot_absent_since_ && now - *slot_absent_since_ < return_timeout) {
     waiting_reason_ = "ingest awaits the return of a worker with cached partitions";
     return AttemptWait{};

@@ -103,6 +103,12 @@ bool SlotPlanner::HasSnapshotCopy(uint32_t slot) const {
              });
 }
 
+bool SlotPlanner::HasSilentHost() const {
+  return std::ranges::any_of(hosts_, [&](const SlotHost& host) {
+    return workers_.IsAwaited(GetNode(placement_, host.node));
+  });
+}
+
 Duration SlotPlanner::ComputeReturnTimeout() const {
   const std::vector<Node> candidates = workers_.ListHealthyWorkers();
   uint64_t received_snapshot_count = 0;

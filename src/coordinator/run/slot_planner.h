@@ -30,8 +30,10 @@ class SlotPlanner {
 
   // Whether a segment does not exist on any reachable worker, so that all slots are needed.
   bool IsIngestNeeded() const;
-  // Returns how long a lost slot should wait for its worker, whose disk has its snapshot. It is 0
-  // if the workers of all lost slots have returned.
+  // Whether the job awaits a silent host of a slot, which is not lost yet.
+  bool HasSilentHost() const;
+  // Returns how long a lost slot should wait for its worker, whose disk has its snapshot, including
+  // the time in which it was silent. It is 0 if the workers of all lost slots have returned.
   Duration ComputeReturnTimeout() const;
   // Whether a healthy worker other than the slot's host has a snapshot that the slot has built.
   bool HasSnapshotCopy(uint32_t slot) const;

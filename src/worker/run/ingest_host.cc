@@ -30,13 +30,14 @@ SnapshotLabel CreateSnapshotLabel(const IngestHostContext& context) {
 }
 
 // Returns the worker on which `slot` has started, where the next job probably starts it too, and
-// the next worker on another host, if possible.
+// the preceding worker on another host, if possible. That is usually a standby of the slot's
+// segment, so the segment stays there if that worker has to run the slot.
 std::vector<Address> ListSnapshotHolders(const Placement& placement, uint32_t slot) {
   const auto slot_count = static_cast<uint32_t>(ListSlotHosts(placement).size());
   const proto::job::Node& first = GetNode(placement, slot);
   if (slot_count == 1) return {first.address()};
   const auto get_node = [&](uint32_t distance) -> const proto::job::Node& {
-    return GetNode(placement, (slot + distance) % slot_count);
+    return GetNode(placement, (slot + slot_count - distance) % slot_count);
   };
   const uint32_t distance = std::ranges::min(
       std::views::iota(1U, slot_count), {},
@@ -178,8 +179,9 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
         &context_.executor);
   };
   callbacks.list_snapshots = std::bind_front(&IngestHost::ListSnapshots, this, index);
-  // A slot that shares its worker has only a part of the memory, unlike those of the next attempt.
-  if (assigned_count_ == 1) callbacks.on_cache_overflow = context_.on_cache_overflow;
+  callbacks.on_cache_overflow = [this] {
+    if (!AbandonSharedSlots()) context_.on_cache_overflow();
+  };
   callbacks.on_finished = [this, &slot](IngestResult result) {
     slot.heap_reservation.reset();
     slot.shard_fetches.clear();
@@ -195,16 +197,23 @@ void IngestHost::StartSlot(uint32_t index, const std::vector<uint32_t>& replacem
     StoreSnapshots();
     context_.on_state_changed();
   };
-  callbacks.on_failed = [this, is_shared = assigned_count_ > 1](const Error& error) {
-    if (!is_shared || error.GetCode() != ErrorCode::kResourceExhausted)
-      return context_.on_failed(error);
-    is_abandoned_ = true;
-    context_.on_state_changed();
+  callbacks.on_failed = [this](const Error& error) {
+    if (error.GetCode() != ErrorCode::kResourceExhausted || !AbandonSharedSlots())
+      context_.on_failed(error);
   };
   if (context_.worker.reserve_ingest_heap)
     slot.heap_reservation = context_.worker.reserve_ingest_heap();
   slot.ingest = std::make_unique<Ingest>(std::move(spec), context_.worker.loop, context_.executor,
                                          std::move(callbacks));
+}
+
+// Slots that share a worker have only a part of its memory, unlike those of the next attempt. That
+// includes the slot that was there first.
+bool IngestHost::AbandonSharedSlots() {
+  if (assigned_count_ <= 1) return false;
+  is_abandoned_ = true;
+  context_.on_state_changed();
+  return true;
 }
 
 void IngestHost::ListSnapshots(uint32_t index,

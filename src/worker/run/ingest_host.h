@@ -73,6 +73,8 @@ class IngestHost {
 
   IngestSpec CreateSpec(uint32_t index) const;
   void StartSlot(uint32_t index, const std::vector<uint32_t>& replacements);
+  // Call it when a slot lacks memory. Returns false if that slot has the worker to itself.
+  bool AbandonSharedSlots();
   void ListSnapshots(uint32_t index,
                      const std::function<void(std::vector<StoredSnapshot>)>& on_listed);
   void LoadSnapshot(uint32_t index, const std::string& name, uint64_t byte_count,

@@ -1,5 +1,6 @@
 #include "worker/store/segment_copier.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
@@ -14,6 +15,8 @@ constexpr Duration kCopyPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kInventoryInterval = std::chrono::milliseconds(500);
 constexpr Duration kCopyStallTimeout = std::chrono::seconds(20);
 constexpr Duration kSnapshotOfferInterval = std::chrono::seconds(2);
+// The source's disk, the link and the holder's disk work on different parts of a snapshot at once.
+constexpr int kMaxRequestedSnapshotPartCount = 4;
 // A worker without the space learns that only from the first part.
 constexpr Duration kSnapshotRetryDelay = std::chrono::seconds(20);
 
@@ -74,16 +77,17 @@ void SegmentCopier::ReceiveTransfer(const Address& sender, const Packet& packet)
     return store_.ReadPart(name, transfer.part_index(), scope_.Bind(send_reply));
   }
   if (!copy_ || copy_->name != name || copy_->order.source_address() != sender ||
-      copy_->requested_part != transfer.part_index())
+      !copy_->requested_parts.contains(transfer.part_index()))
     return;
   if (packet.attachments.empty()) return EndCopy();
-  copy_->requested_part.reset();
   copy_->progress_time = loop_.GetTime();
   if (transfer.part_index() == 0) {
+    copy_->requested_parts.clear();
+    copy_->part_count = transfer.manifest().parts_size();
     transfer.mutable_manifest()->mutable_segment()->set_was_owned(copy_->is_owned);
     store_.StartCopy(transfer.manifest(), packet.attachments[0]);
-  } else if (store_.IsCopying(name)) {
-    store_.AddCopiedPart(name, packet.attachments[0]);
+  } else {
+    copy_->requested_parts[transfer.part_index()] = packet.attachments[0];
   }
 }
 
@@ -124,7 +128,7 @@ void SegmentCopier::DisconnectStalledPeers() {
 }
 
 void SegmentCopier::RequestPart(int part_index) {
-  copy_->requested_part = part_index;
+  if (!copy_->requested_parts.try_emplace(part_index).second) return;
   copy_->progress_time = loop_.GetTime();
   SegmentPartTransfer request;
   *request.mutable_segment() = copy_->order.segment();
@@ -151,10 +155,18 @@ void SegmentCopier::AdvanceCopy() {
   if (std::exchange(copy_->received_bytes, received_bytes) < received_bytes)
     copy_->progress_time = loop_.GetTime();
   if (loop_.GetTime() - copy_->progress_time > kCopyStallTimeout) return EndCopy();
-  if (copy_->requested_part) return;
+  if (copy_->requested_parts.contains(0)) return;
   if (!store_.IsCopying(copy_->name)) return EndCopy();
-  if (const std::optional<int> part_index = store_.FindAwaitedPart(copy_->name))
-    RequestPart(*part_index);
+  const std::optional<int> awaited_part = store_.FindAwaitedPart(copy_->name);
+  if (!awaited_part) return;
+  const int end_part = std::min(
+      copy_->part_count, *awaited_part + (copy_->is_snapshot ? kMaxRequestedSnapshotPartCount : 1));
+  for (int index = *awaited_part; index < end_part; ++index) RequestPart(index);
+  if (std::optional<Buffer> part = copy_->requested_parts.at(*awaited_part)) {
+    copy_->requested_parts.erase(*awaited_part);
+    copy_->progress_time = loop_.GetTime();
+    store_.AddCopiedPart(copy_->name, *std::move(part));
+  }
 }
 
 void SegmentCopier::RunTick() {

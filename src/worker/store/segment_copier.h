@@ -16,7 +16,7 @@
 
 namespace dsgd {
 
-// It runs on the event loop. A copy holds one part in memory, since another job is running.
+// It runs on the event loop. A segment's copy holds one part in memory, since a job is running.
 class SegmentCopier {
  public:
   SegmentCopier(EventLoop& loop, Network& network, CoordinatorLink& link, SegmentStore& store,
@@ -28,10 +28,12 @@ class SegmentCopier {
     proto::job::SegmentCopyOrder order;
     std::string name;
     TimePoint progress_time;
-    std::optional<int> requested_part;  // Until its reply.
-    uint64_t received_bytes = 0;        // Of that reply.
-    bool is_snapshot = false;           // No coordinator has ordered it.
-    bool is_owned = false;              // This worker is the snapshot's first holder.
+    int part_count = 1;  // Known from the first reply.
+    // By index, the parts that the store has not taken yet. Each is unset until its reply.
+    std::map<int, std::optional<Buffer>> requested_parts;
+    uint64_t received_bytes = 0;  // Of the next reply.
+    bool is_snapshot = false;     // No coordinator has ordered it.
+    bool is_owned = false;        // This worker is the snapshot's first holder.
   };
 
   void StartSession();

@@ -407,7 +407,9 @@ void SegmentStore::RunTick() {
   if (++tick_count_ % kTicksPerListing == 0) return FindUnknownFiles();
   if (entries_.empty()) return;
   MeasureFreeSpace([this](uint64_t free_bytes) {
-    if (free_bytes < CountAdmittedBytes() / 4) DropOldestDataset("");
+    if (free_bytes >= CountAdmittedBytes() / 4) return;
+    spdlog::warn("the disk has only {} bytes free, so a part of the cache is deleted", free_bytes);
+    DropOldestDataset("");
   });
 }
 
@@ -479,7 +481,8 @@ void SegmentStore::MeasureFreeSpace(std::function<void(uint64_t)> on_measured) {
               });
 }
 
-// The cache leaves at least as much space free as it uses.
+// A job's entries leave at least as much space free as the cache uses. The copy of a snapshot
+// leaves a third of that, which RunTick still allows: the next job's entries or blobs evict it.
 void SegmentStore::AdmitEntry(const std::string& name, uint64_t free_bytes) {
   const uint64_t half_bytes = free_bytes / 2 + CountAdmittedBytes() / 2;
   const uint64_t snapshot_budget = std::min(options_.limit_bytes, half_bytes);
@@ -487,7 +490,8 @@ void SegmentStore::AdmitEntry(const std::string& name, uint64_t free_bytes) {
   const uint64_t budget = std::min(
       snapshot_budget, (half_bytes - std::min(half_bytes, expected_blob_bytes_ / 2)) / 5 * 8);
   const EntryPointer entry = entries_.at(name);
-  if (entry->IsSnapshot() && entry->is_copying) return AdmitSnapshotCopy(name, snapshot_budget);
+  if (entry->IsSnapshot() && entry->is_copying)
+    return AdmitSnapshotCopy(name, std::min(options_.limit_bytes, half_bytes / 2 * 3));
   const std::string& dataset_id = entry->manifest.dataset().id();
   uint64_t dataset_bytes = entry->byte_count;
   for (const auto& [other_name, other] : entries_) {
@@ -509,25 +513,30 @@ void SegmentStore::AdmitEntry(const std::string& name, uint64_t free_bytes) {
       CountAdmittedBytes() + entry->byte_count <= budget || !DropOldestDataset(dataset_id);
 }
 
-// It takes only the space of other datasets' segments and older copies, so that the holders of
-// several snapshots do not restore them in turn.
+// Segments only spare a job on the same input its ingest, so it takes their space. Another worker's
+// snapshot evicts only older copies, so that the holder of several does not restore them in turn.
 void SegmentStore::AdmitSnapshotCopy(const std::string& name, uint64_t budget) {
   const EntryPointer entry = entries_.at(name);
-  const std::string& dataset_id = entry->manifest.dataset().id();
+  const auto is_evictable = [&](const Entry& other) {
+    if (!other.IsSnapshot()) return !IsOfSuspendedJob(other);
+    return other.IsSnapshotCopy() &&
+           (!entry->IsSnapshotCopy() ||
+            (other.manifest.stored_at_ms() < entry->manifest.stored_at_ms() &&
+             other.manifest.dataset().id() != entry->manifest.dataset().id()));
+  };
   uint64_t kept_bytes = entry->byte_count;
-  for (const auto& [other_name, other] : entries_) {
-    const SegmentManifest& manifest = other->manifest;
-    const bool is_evictable =
-        other->IsSnapshot()
-            ? other->IsSnapshotCopy() && manifest.stored_at_ms() < entry->manifest.stored_at_ms()
-            : !IsOfSuspendedJob(*other);
-    if (other->is_admitted && (!is_evictable || manifest.dataset().id() == dataset_id))
-      kept_bytes += other->byte_count;
+  for (const auto& [other_name, other] : entries_)
+    kept_bytes += other->is_admitted && !is_evictable(*other) ? other->byte_count : 0;
+  if (kept_bytes > budget && std::exchange(refused_copy_name_, name) != name) {
+    spdlog::warn(
+        "the cached partitions {} are not copied: the cache would need {} bytes, and may use {}",
+        name, kept_bytes, budget);
   }
   if (kept_bytes > budget || CountDatasets(/*has_snapshots=*/true) > kMaxDatasetCount)
     return DropEntry(name);
   entry->is_admitted =
-      CountAdmittedBytes() + entry->byte_count <= budget || !DropOldestDataset(dataset_id);
+      CountAdmittedBytes() + entry->byte_count <= budget ||
+      !(DropOldestEntries("", /*are_snapshots=*/false) || DropOldestSnapshotCopy());
 }
 
 void SegmentStore::WriteNextFile(const std::string& name, const EntryPointer& entry) {
@@ -542,7 +551,10 @@ void SegmentStore::WriteNextFile(const std::string& name, const EntryPointer& en
         [this, name, entry](bool has_succeeded) {
           if (!IsCurrent(name, entry)) return;
           if (!has_succeeded) return DropEntry(name);
-          entry->is_copying = false;
+          if (std::exchange(entry->is_copying, false) && entry->IsSnapshot()) {
+            spdlog::info("copied the cached partitions {}: {} bytes in {} ms", name,
+                         entry->byte_count, loop_.GetUnixMilliseconds() - entry->used_at_ms);
+          }
           ReleaseInBackground(executor_, std::exchange(entry->buffers, {}));
           DropReplacedSnapshots();
         });

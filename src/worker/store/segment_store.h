@@ -170,6 +170,7 @@ class SegmentStore {
   std::set<std::string> pending_removals_;
   std::optional<std::set<std::string>> retained_ids_;  // Applied to the result of a scan.
   std::set<std::string> suspended_ids_;
+  std::string refused_copy_name_;  // The last one in the log, since its offers repeat.
   uint64_t eviction_count_;
   uint64_t expected_blob_bytes_ = 0;
   uint64_t loading_bytes_ = 0;

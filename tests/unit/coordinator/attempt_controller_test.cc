@@ -103,6 +103,21 @@ TEST_F(AttemptControllerTest, ALostSlotWaitsForTheWorkerThatHasItsSnapshot) {
   EXPECT_EQ(get_new_host(PlanStep()), "worker-2");
 }
 
+TEST_F(AttemptControllerTest, ALostSlotDoesNotWaitAgainForAWorkerThatWasSilent) {
+  StartAttempt();
+  for (FakeWorkers::Worker& worker : workers.processes) {
+    worker.status.set_ingest_state(WorkerView::Status::RUNNING);
+    worker.status.set_snapshot_bytes(2'000'000'000);
+  }
+  workers.processes[2].is_awaited = true;
+  EXPECT_TRUE(IsWaiting(PlanStep()));
+  EXPECT_TRUE(IsWaiting(PlanStepAfter(15s)));
+  workers.processes[2].is_awaited = false;
+  SetHealth({2}, NodeHealth::kUnreachable);
+  EXPECT_TRUE(IsWaiting(PlanStepAfter(4s)));
+  EXPECT_TRUE(std::holds_alternative<NewPlacement>(PlanStepAfter(1s)));
+}
+
 TEST_F(AttemptControllerTest, ALostSlotSoonMovesToTheCopyOfItsSnapshot) {
   StartAttempt();
   for (FakeWorkers::Worker& worker : workers.processes) {

@@ -24,6 +24,7 @@ class FakeWorkers final : public WorkerView {
     bool is_leaving = false;
     bool is_slow = false;
     bool is_refusing = false;
+    bool is_awaited = false;
     uint64_t memory_limit_bytes = UINT64_MAX;
   };
 
@@ -68,7 +69,9 @@ class FakeWorkers final : public WorkerView {
     return processes[node.incarnation()].is_refusing;
   }
   Duration GetEarlierSilence(const Node& /*node*/) const override { return {}; }
-  bool IsAwaited(const Node& /*node*/) const override { return false; }
+  bool IsAwaited(const Node& node) const override {
+    return processes[node.incarnation()].is_awaited;
+  }
   bool IsLeaving(const Node& node) const override {
     return processes[node.incarnation()].is_leaving;
   }

@@ -110,7 +110,7 @@ TEST_F(RingOrderTest, JobsWithCachedPartitionsFollowOnlyALastingChangeOfSpeed) {
     RunJob(10'000, block_counts, /*has_cached_partitions=*/true);
     EXPECT_THAT(DescribeRing(), ElementsAre("0:100", "1:100", "2:100", "3:100"));
   }
-  for (int night = 0; night < 2; ++night)
+  for (int night = 0; night < 3; ++night)
     RunJob(10'000, {1000, 500, 1000, 1000}, /*has_cached_partitions=*/true);
   EXPECT_THAT(DescribeRing(), ElementsAre("0:100", "2:100", "3:100", "1:50"));
 }
@@ -131,7 +131,7 @@ TEST_F(RingOrderTest, ShortJobsBetweenTwoNightsDoNotMoveTheCachedPartitions) {
   RunJob(10'000, {1000, 500, 1000, 1000}, /*has_cached_partitions=*/true);
   for (int job = 0; job < 20; ++job) RunJob(0.1, {1000, 500, 1000, 1000});
   EXPECT_THAT(DescribeRing(), ElementsAre("0:100", "1:100", "2:100", "3:100"));
-  RunJob(10'000, {1000, 500, 1000, 1000});
+  for (int job = 0; job < 2; ++job) RunJob(10'000, {1000, 500, 1000, 1000});
   EXPECT_THAT(DescribeRing(), ElementsAre("0:100", "2:100", "3:100", "1:50"));
 }
 

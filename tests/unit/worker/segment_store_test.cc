@@ -386,7 +386,7 @@ TEST_F(SnapshotStoreTest, ACopyYieldsItsSpaceBeforeTheOwnSnapshot) {
   disk.SetCapacity(3 * kSegmentBytes);
   process->store.RetainDatasets({"a", "b"});
   StoreSnapshot("a", "music");
-  CopySnapshot("a", 2 * kSegmentBytes);
+  CopySnapshot("a", kSegmentBytes * 23 / 10);
   EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "a");
   CopySnapshot("a", kSegmentBytes);
   EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "Aa");
@@ -396,6 +396,20 @@ TEST_F(SnapshotStoreTest, ACopyYieldsItsSpaceBeforeTheOwnSnapshot) {
   EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "Aa");
   blob_disk.WriteFile("shards", Buffer::Allocate(2 * kSegmentBytes));
   EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "a");
+}
+
+// In the proportions of a large night: two versions, a snapshot and its segments on a small disk.
+TEST_F(SnapshotStoreTest, ACopyTakesTheSpaceOfItsDatasetsSegments) {
+  disk.SetCapacity(7 * kSegmentBytes);
+  blob_disk.WriteFile("versions", Buffer::Allocate(4 * kSegmentBytes));
+  process->store.RetainDatasets({"a"});
+  StoreSnapshot("a", "music");
+  StoreSegment("a");
+  ASSERT_TRUE(TryLoadSegment("a"));
+  CopySnapshot("a", 2 * kSegmentBytes);
+  simulator.RunFor(1min);
+  EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "Aa");
+  EXPECT_FALSE(TryLoadSegment("a"));
 }
 
 TEST_F(SnapshotStoreTest, PrefetchesTheNewestOneOnceItsJobHasEnded) {
