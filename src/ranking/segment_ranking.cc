@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "ingest/memory_guard.h"
 #include "ranking/grouped_values.h"
 #include "ranking/item_stream.h"
 #include "ranking/row_group_ranker.h"
@@ -168,6 +169,8 @@ class SegmentRanker {
       user_count += row_groups[count].row_count;
       if (count > 0 && user_count > max_user_count) break;
     }
+    // The rankings of the last pass may have been in the heaps of other threads.
+    if (pass_count_ > 0) ReleaseFreePages();
     RunParallelFor(executor_, count, [&](size_t index) { CreateRanker(row_groups[index]); });
     const auto is_needed = [&](ItemBounds bounds) {
       return std::ranges::any_of(row_groups.first(count), [&](const UserRowGroup& row_group) {

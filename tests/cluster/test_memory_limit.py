@@ -1,6 +1,8 @@
 """A worker stays within its memory limit, or the job is refused before it exceeds it."""
 
 import re
+import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -165,3 +167,30 @@ def test_a_list_whose_hashes_exceed_the_limit_is_refused(start_cluster, tmp_path
     path.write_text("7\n" * 14_000_000)
     job = ["synthetic:ratings=1000", "--exclude-user-file", path]
     assert get_required_mebibytes(check_job_within_limit(start_cluster, *job)) > 267
+
+
+def test_hashing_many_files_stays_within_the_limit(start_cluster):
+    content = pd.DataFrame({"user_id": range(16), "item_id": 1, "value": range(16)}).to_parquet()
+    footer_offset = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    cluster = start_cluster(3, "--meta-nodes=1", "--threads=1", "--memory-limit=200MiB")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:  # Files on tmpfs are hashed.
+        for index in range(64):
+            with Path(directory, f"{index}.parquet").open("wb") as file:
+                file.write(content[:footer_offset])
+                file.seek(32 * MEBIBYTE)  # A hole takes no memory.
+                file.write(content[footer_offset:])
+        time.sleep(1)  # A file that has just changed has no version.
+        assert run_job(cluster, [directory, "--model=m", "--epochs=1"])["error"] is None
+    assert get_peak_mebibytes(cluster, cluster.list_workers()) < 200 + PROCESS_MIB
+
+
+def test_long_rankings_on_many_threads_stay_within_the_limit(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--meta-nodes=1", "--threads=16", "--memory-limit=256MiB")
+    job = [
+        "synthetic:users=40000,items=3000,days=28,plays_per_day=1",
+        "--objective=plays",
+        "--model=m",
+    ]
+    job += ["--rank=16", "--epochs=2", "--publish", tmp_path / "model", "--publish-top-k=1000"]
+    assert run_job(cluster, job)["publication"]["state"] == "succeeded"
+    assert get_peak_mebibytes(cluster, cluster.list_workers()) < 256 + 32

@@ -44,10 +44,12 @@ bool CompletePendingWrites(const std::string& path) {
 uint64_t HashFileContent(const std::string& path, const AllowedRoots& roots) {
   constexpr int64_t kChunkBytes = int64_t{1} << 20;
   const auto file = GetValueOrThrow(OpenFileSystem(path, roots).OpenFile(), path);
+  // A new aligned buffer for each chunk would fragment the heaps of all threads of a listing.
+  const auto chunk = std::make_unique_for_overwrite<char[]>(kChunkBytes);
   for (uint64_t hash = 0;;) {
-    const auto chunk = GetValueOrThrow(file->Read(kChunkBytes), path);
-    if (chunk->size() == 0) return hash;
-    hash = HashBytes(chunk->data(), chunk->size(), hash);
+    const int64_t size = GetValueOrThrow(file->Read(kChunkBytes, chunk.get()), path);
+    if (size == 0) return hash;
+    hash = HashBytes(chunk.get(), size, hash);
   }
 }
 
