@@ -8,6 +8,7 @@
 #include "cli/job_display.h"
 #include "cli/model_directory_options.h"
 #include "cli/shared_options.h"
+#include "engine/buffer_limits.h"
 #include "ingest/memory_guard.h"
 #include "ingest/memory_limit.h"
 #include "ingest/spill_space.h"
@@ -34,12 +35,15 @@ struct TrainArguments {
 };
 
 void TrainModel(const TrainArguments& arguments, JobStatus& status) {
-  const ReleaseHandle heap_reservation = ReserveHeapInLargeSteps();
+  ReleaseHandle heap_reservation = ReserveHeapInLargeSteps();
   SetProcessMemoryLimit(arguments.spec.memory_limit_bytes);
   SetSpillSpace(GetTemporaryDirectory(), arguments.spec.memory_limit_bytes);
   const auto model_output =
       ModelOutput::Open(arguments.output_location, {.overwrites = arguments.overwrites});
   ThreadPool pool(arguments.thread_count);
+  // With large steps, every thread's heap would keep the pages of the matrices that it once held.
+  if (GetMaxFinishingStripeCount(arguments.spec.options.rank, 0) < pool.GetThreadCount())
+    heap_reservation.reset();
   ProgressDisplay display(arguments.progress_format);
   display.Update(status);
 

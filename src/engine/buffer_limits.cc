@@ -58,4 +58,12 @@ uint64_t GetLocalWaveBytes(uint64_t epoch_bytes, uint64_t row_bytes) {
   return std::max({kMinWaveBytes, row_bytes / 16, epoch_bytes / 6});
 }
 
+// Their matrices may take 96 MiB, or one byte for each of the segment's factors.
+uint64_t GetMaxFinishingStripeCount(uint32_t rank, uint64_t segment_row_count) {
+  constexpr uint64_t kMinMatrixBudgetBytes = 96 << 20;
+  const uint64_t stripe_bytes = kMatricesPerFinishingStripe * rank * rank * sizeof(float);
+  return std::max<uint64_t>(1, std::max(kMinMatrixBudgetBytes, segment_row_count * rank) /
+                                   std::max<uint64_t>(stripe_bytes, 1));
+}
+
 }  // namespace dsgd

@@ -37,6 +37,13 @@ WaveLimits GetWaveLimits(const DatasetSummary& summary, uint64_t epoch_bytes,
 // Returns the size of a wave in one process, whose users and items have `row_bytes`.
 uint64_t GetLocalWaveBytes(uint64_t epoch_bytes, uint64_t row_bytes);
 
+// A thread that finishes a stripe holds this many matrices of rank x rank floats: Gramians, their
+// encodings and their sums.
+inline constexpr uint64_t kMatricesPerFinishingStripe = 6;
+
+// Returns how many stripes a process finishes at a time, if a segment has `segment_row_count` rows.
+uint64_t GetMaxFinishingStripeCount(uint32_t rank, uint64_t segment_row_count);
+
 // Returns how many shards of a checkpoint a replica holds in memory at a time.
 inline uint32_t GetCheckpointBatchSize(uint32_t stripe_count) { return (stripe_count + 15) / 16; }
 

@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/concurrency_limiter.h"
 #include "base/error.h"
 #include "base/hash.h"
 #include "engine/blocking_engine.h"
@@ -16,6 +17,14 @@ namespace {
 
 void AddToDigest(const Buffer& rows, uint64_t& digest) {
   digest = HashCounter(digest, HashBytes(rows.data(), rows.size()));
+}
+
+// All replicas of the process share the limit, which the memory estimate relies on.
+ReleaseHandle AcquireFinishingPermit(uint32_t rank, const SegmentData& data) {
+  static auto* const limiter = new ConcurrencyLimiter();  // It outlives every task.
+  const uint64_t row_count = data.summary.user_count + data.summary.item_count;
+  return limiter->AcquirePermit(
+      GetMaxFinishingStripeCount(rank, row_count / data.grid.segment_count));
 }
 
 }  // namespace
@@ -152,13 +161,15 @@ std::shared_ptr<const LentSegment> SegmentState::LendSegment() const {
 void SegmentState::FinishStripe(uint32_t index) {
   Stripe& stripe = stripes_[index];
   if (IsRotating() && index == 0) ReceiveColumn(data_->grid.size);
+  ReleaseHandle permit = AcquireFinishingPermit(options_.rank, *data_);
   pass_->FinishStripe(data_->stripes[index], stripe.rows, stripe.statistics);
+  statistics_sum_.Add(std::exchange(stripe.statistics, {}));
+  permit.reset();
   AddToDigest(stripe.rows.users, stripe.summary.digest);
   AddToDigest(stripe.rows.items, stripe.summary.digest);
   // One replica may have served it to all replicas of another segment.
   if (GetSchedule() == PassSchedule::kWaves)
     AddToDigest(stripe.packed_column, stripe.summary.digest);
-  statistics_sum_.Add(std::exchange(stripe.statistics, {}));
   if (spec_->ranks_items && engine_options_.ranks_stripes)
     statistics_sum_.Add(pass_->RankStripe(data_->stripes[index], stripe.rows.items));
   if (TrainsCore(*spec_, data_->stripes[index])) {

@@ -215,10 +215,13 @@ uint64_t EstimateCoreBytes(const JobSize& size) {
 uint64_t EstimateMatrixBytes(const JobSize& size, uint64_t task_count) {
   constexpr uint64_t kMatricesPerWorker = 4;
   constexpr uint64_t kMatricesPerReplica = 8;
-  constexpr uint64_t kMatricesPerTask = 6;
-  const uint64_t matrix_count = kMatricesPerWorker +
-                                kMatricesPerReplica * size.replicas_per_worker +
-                                kMatricesPerTask * task_count;
+  const uint64_t finishing_count = std::min(
+      task_count,
+      GetMaxFinishingStripeCount(size.rank, GetShare(size, size.user_count + size.item_count)));
+  // Any other task may hold a transform in fixed point, which is half a matrix.
+  const uint64_t matrix_count =
+      kMatricesPerWorker + kMatricesPerReplica * size.replicas_per_worker +
+      kMatricesPerFinishingStripe * finishing_count + (task_count - finishing_count + 1) / 2;
   const uint64_t byte_count = matrix_count * size.rank * size.rank * sizeof(float);
   return byte_count - std::min(byte_count, kProcessBaseBytes / 2);
 }

@@ -27,16 +27,6 @@ def check_behavior(is_correct, observation):
         raise KnownIssueError(observation)
 
 
-# journal/bugs/memory/high-rank-is-overestimated.md
-@mark_known_issue("the estimate counts six matrices for every thread")
-def test_a_high_rank_that_fits_the_memory_limit_is_accepted(start_cluster):
-    cluster = start_cluster(3, "--meta-nodes=1", "--threads=16", "--memory-limit=400MiB")
-    job = ["synthetic:ratings=30000", "--model=m", "--rank=1024", "--epochs=2", "--wait"]
-    result = cluster.run("submit", *job, expected_exit_code=None)
-    assert result.returncode == 0 or "not enough memory" in result.stderr, result.stderr
-    check_behavior(result.returncode == 0, result.stderr)
-
-
 @mark_known_issue("the page derives 'running' from the position in the queue")
 def test_the_status_page_gives_a_job_without_workers_one_state(start_cluster):
     cluster = start_cluster(1, "--meta-nodes=1")

@@ -53,6 +53,21 @@ def test_ingest_of_one_block_stays_within_the_named_amount(start_cluster):
     assert status["state"] == "committed"
 
 
+@pytest.mark.parametrize(("objective", "thread_count"), [("ratings", 16), ("plays", 32)])
+def test_a_high_rank_with_many_threads_stays_within_a_small_named_amount(
+    start_cluster, objective, thread_count
+):
+    job = ["synthetic:ratings=30000", "--model=m", "--rank=1024", "--epochs=2", "--grid-size=96"]
+    job.append(f"--objective={objective}")
+    cluster = start_cluster(3, "--meta-nodes=1", f"--threads={thread_count}")
+    set_memory_limit(cluster, 100)
+    limit_mib = get_required_mebibytes(run_job(cluster, job))
+    assert limit_mib <= 400
+    set_memory_limit(cluster, limit_mib)
+    assert run_job(cluster, job)["state"] == "committed"
+    assert get_peak_mebibytes(cluster, cluster.list_workers()) < limit_mib + PROCESS_MIB
+
+
 @pytest.mark.parametrize("uses_disk", [False, True])
 def test_a_skewed_job_is_refused_before_it_exceeds_the_limit(start_cluster, tmp_path, uses_disk):
     row_count, limit_mib = 12_000_000, 400

@@ -12,6 +12,6 @@ The counts follow these peaks of `dsgd train` on 5,000 rows at rank 512, where a
 | 1 | 77 MiB | 72 MiB |
 | 16 | 171 MiB | 152 MiB |
 
-Limiting the threads that sum Gramians would let the job run. It was not tried, since it slows every pass at a high rank.
+The threads that sum Gramians have since [been limited](high-rank-is-overestimated.md), which lowers both the peak and the estimate.
 
 **Tests.** `MemoryEstimateTest.CoversTheMeasuredPeakOfASmallJobAtRank1024`. `IngestTest.RefusesJobThatExceedsMemoryLimit` now gives its job at rank 1024 room for the matrices.

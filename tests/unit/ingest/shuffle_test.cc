@@ -113,7 +113,8 @@ TEST(MemoryEstimateTest, CoversTheMeasuredPeakOfASmallJobAtRank1024) {
       {.objective = Objective::kPlays, .rank = 1024});
   size.worker_count = size.replicas_per_worker = 3;
   size.thread_count = 32;
-  EXPECT_GT(EstimateWorkerMemory(size).training_bytes, uint64_t{446} << 20);
+  EXPECT_GT(EstimateWorkerMemory(size).training_bytes, uint64_t{241} << 20);
+  EXPECT_LT(EstimateWorkerMemory(size).training_bytes, uint64_t{300} << 20);
 }
 
 TEST(MemoryEstimateTest, IsCloseToMeasuredPeaksOfAComparison) {
