@@ -14,6 +14,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr int kPollMilliseconds = 50;
+// A server that has lost power resets the connection only when it gets a packet.
+constexpr long kKeepAliveSeconds = 3;
 constexpr long kReceiveBufferBytes = 256 << 10;
 
 // Collects a response body in one Buffer, allocated once if the server states the length.
@@ -65,6 +67,9 @@ class HttpClient::Session {
     curl_easy_setopt(handle_, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
     curl_easy_setopt(handle_, CURLOPT_PATH_AS_IS, 1L);
     curl_easy_setopt(handle_, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(handle_, CURLOPT_TCP_KEEPALIVE, 1L);
+    curl_easy_setopt(handle_, CURLOPT_TCP_KEEPIDLE, kKeepAliveSeconds);
+    curl_easy_setopt(handle_, CURLOPT_TCP_KEEPINTVL, kKeepAliveSeconds);
     curl_easy_setopt(handle_, CURLOPT_BUFFERSIZE, kReceiveBufferBytes);
     curl_easy_setopt(handle_, CURLOPT_CONNECTTIMEOUT_MS, long{options.connect_timeout.count()});
     curl_easy_setopt(handle_, CURLOPT_ERRORBUFFER, error_text_.data());

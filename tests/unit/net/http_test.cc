@@ -1,5 +1,9 @@
 #include <gmock/gmock.h>
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
+#include <asio.hpp>
 #include <atomic>
 #include <future>
 #include <latch>
@@ -176,6 +180,32 @@ TEST_F(HttpTest, GivesUpOnASilentServer) {
 TEST_F(HttpTest, RefusesAPortInUse) {
   options_.listen_address = fmt::format("127.0.0.1:{}", server_.GetPort());
   EXPECT_THROW(HttpServer{options_}, Error);
+}
+
+TEST(HttpClient, DetectsThatTheServerHasLostItsConnection) {
+  asio::io_context context;
+  asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  HttpClient client({});
+  auto reply = std::async(std::launch::async, [&] {
+    return client.Send(
+        {.method = "GET",
+         .url = fmt::format("http://127.0.0.1:{}/", acceptor.local_endpoint().port()),
+         .timeout = 60s});
+  });
+  asio::ip::tcp::socket socket = acceptor.accept();
+  std::string request;
+  asio::read_until(socket, asio::dynamic_buffer(request), "\r\n\r\n");
+  // Once each side has acknowledged all bytes, the client has nothing to send.
+  asio::write(socket, asio::buffer(std::string_view("HTTP/1.1 200 OK\r\n")));
+  for (int byte_count = 1; byte_count > 0; std::this_thread::yield())
+    ASSERT_EQ(ioctl(socket.native_handle(), SIOCOUTQ, &byte_count), 0);
+  // In repair mode, closing sends no packet, as in a power loss.
+  const int is_enabled = 1;
+  const int result =
+      setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_REPAIR, &is_enabled, sizeof(is_enabled));
+  socket.close();
+  if (result != 0) GTEST_SKIP() << "TCP_REPAIR needs CAP_NET_ADMIN";
+  EXPECT_THAT([&] { reply.get(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("reset")));
 }
 
 }  // namespace
