@@ -27,7 +27,7 @@ The record of why dsgd is as it is: each decision with its options, numbers, fai
 | Ingest | [The shuffle](design/ingest-shuffle.md), [on a cluster](design/ingest-cluster.md), [event logs](design/ingest-events.md), [spilling](design/ingest-spill.md), [item ids](design/item-id-exchange.md), [the partitioner](design/partitioner.md), [packed ratings](design/packed-ratings.md), [stored segments](design/stored-segments.md) |
 | Model | [The objective for plays](design/plays-objective.md), [sparse users](design/sparse-users.md), [steps](design/step-schedule.md), [penalties](design/ratings-penalties.md), [outliers](design/outliers.md), [the core start](design/core-start.md), [its epochs](design/epochs-after-core.md), [warm starts](design/warm-start.md), [refit](design/refit.md) |
 | Kernels and rows | [The first kernel](design/kernel.md), [large stripes](design/solver-kernel.md), [block order](design/block-scheduling.md), [the row format](design/row-format.md), [compact rows](design/compact-rows.md) |
-| Training on a cluster | [Passes and attempts](design/passes-and-attempts.md), [standbys](design/recovery.md), [packets](design/ring-packets.md), [the transport](design/transport.md), [failure detection](design/failure-detection.md), [dead workers](design/dead-workers.md), [stragglers](design/stragglers.md), [unequal segments](design/unequal-segments.md), [shared hosts](design/shared-hosts.md) |
+| Training on a cluster | [Passes and attempts](design/passes-and-attempts.md), [standbys](design/recovery.md), [packets](design/ring-packets.md), [the transport](design/transport.md), [failure detection](design/failure-detection.md), [dead workers](design/dead-workers.md), [faulty machines](design/faulty-machines.md), [stragglers](design/stragglers.md), [unequal segments](design/unequal-segments.md), [shared hosts](design/shared-hosts.md) |
 | Storage and output | [Blobs](design/blob-storage.md), [Parquet export](design/model-export.md), [published top-k](design/published-top-k.md), [evaluation](design/evaluate-id-lookup.md) |
 | Metadata | [The supervisor](design/etcd-supervisor.md), [elections](design/leader-election.md), [an unreachable leader](design/leader-unreachable-by-clients.md) |
 | Measurements | [The largest night](measurements/where-the-time-goes.md), [its passes](measurements/passes-of-a-night.md), [its links](measurements/links-of-a-night.md), [scaling](measurements/cluster-scaling.md), [small jobs](measurements/small-jobs.md), [memory](measurements/memory.md), [the cost model](measurements/cost-model.md), [the leader's load](measurements/leader-load.md), [repairs](measurements/repair-cost.md), [the promises](measurements/promise-check.md) and [their check for 0.6.0](measurements/promise-check-0.6.0.md), [Spark ALS](measurements/spark-comparison.md) |

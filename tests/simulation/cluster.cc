@@ -51,8 +51,10 @@ SimulatedCluster::Process::Process(SimulatedCluster& cluster, const NodeIdentity
             if (cluster.on_visit) cluster.on_visit(name, event);
           },
       .open_input =
-          [&cluster](const InputOptions& input, Objective, const AllowedRoots&) {
-            return cluster.scenario.inputs.at(input.inputs[0]);
+          [&cluster, name = identity.name](const InputOptions& input, Objective,
+                                           const AllowedRoots&) {
+            const std::shared_ptr<const InputSource>& own_input = cluster.nodes.at(name).input;
+            return own_input ? own_input : cluster.scenario.inputs.at(input.inputs[0]);
           },
       .column_part_count = cluster.scenario.column_part_count});
 }

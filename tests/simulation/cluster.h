@@ -55,6 +55,7 @@ class SimulatedCluster {
     NodeIdentity identity;  // Of the newest process.
     SimulatedDisk disk;
     std::unique_ptr<Process> process;
+    std::shared_ptr<const InputSource> input;  // If set, it replaces the scenario's inputs.
   };
 
   // Starts every node.

@@ -1,4 +1,4 @@
-# Three workers with little memory fail a job (not fixed)
+# Three workers with little memory fail a job
 
 Found by an independent tester, a language model.
 
@@ -6,6 +6,8 @@ Found by an independent tester, a language model.
 
 **Cause.** `WorkerFailures::ExcludeWorker` counts an exclusion for `HasLittleMemory` towards `kMaxFailedWorkerCount`, which is 2 whatever the number of workers.
 
-**Possible fix.** Count only failures whose cause may be the job, and let the remaining workers decide whether it fits.
+**Fix.** [Those exclusions have no limit](../../design/faulty-machines.md), and the remaining workers decide whether the job fits. Small workers are also left out if they are the majority, provided that the others can hold more.
 
-**Test.** `KnownIssueTest.ThreeAdditionalWorkersWithLittleMemoryFailAJob` expects the failure.
+**Cost.** A job that fits nowhere takes a few more attempts to fail on a mixed fleet.
+
+**Test.** `FaultyMachineTest.AJobContinuesWithoutAnyNumberOfWorkersWithLittleMemory`.

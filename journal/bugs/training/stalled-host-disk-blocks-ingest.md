@@ -1,4 +1,4 @@
-# A stalled disk of three workers blocks ingest (not fixed)
+# A stalled disk of three workers blocks ingest
 
 Found by an independent tester, a language model.
 
@@ -6,6 +6,8 @@ Found by an independent tester, a language model.
 
 **Cause.** `SlotPlanner::IsLost` keeps the slot of a retiring worker, and `DetectBlockedWorkers` ignores more than two blocked workers, even faulty ones on one host.
 
-**Possible fix.** Exclude a blocked worker whose own disk is faulty, however many there are.
+**Fix.** [Blocked workers count by host](../../design/faulty-machines.md), and those with failing disks are excluded however many there are. The waiting reason names one.
 
-**Test.** `KnownIssueStalledDiskTest.AHostWithThreeWorkersBlocksIngest` expects the hang. The simulator does not spill, so the test stalls the workers' tasks together with their disk.
+**Cost.** None. The job still waits 60 s, as for a single worker.
+
+**Test.** `StalledHostTest.IngestContinuesWithoutTheWorkersOfAStalledDisk`. The simulator does not spill, so the test stalls the workers' tasks together with their disk.

@@ -4,9 +4,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <utility>
-
-#include "coordinator/run/placement_policy.h"
 
 namespace dsgd {
 
@@ -26,19 +23,25 @@ void BlockedWorkerDetector::StartAttempt(TimePoint now) {
 }
 
 void BlockedWorkerDetector::DetectBlockedWorkers(
-    const std::function<size_t()>& count_healthy_workers, TimePoint now) {
-  // If many workers are blocked, the cause is not theirs.
-  const size_t count = blocked_since_.size();
-  if (count == 0 || count > kToleratedFailureCount) return;
-  const TimePoint blocked_at = std::ranges::max(std::views::values(blocked_since_));
-  if (now - std::max(progressed_at_, blocked_at) <= timeout_ || count >= count_healthy_workers())
-    return;
-  for (const auto& [name, since] : std::exchange(blocked_since_, {})) {
+    const std::function<NameSet(const NameSet&)>& select_causes, TimePoint now) {
+  if (blocked_since_.empty() || now - progressed_at_ <= timeout_) return;
+  const NameSet names = select_causes(ListBlockedWorkers());
+  const auto is_recent = [&](const auto& entry) {
+    return names.contains(entry.first) && now - entry.second <= timeout_;
+  };
+  if (names.empty() || std::ranges::any_of(blocked_since_, is_recent)) return;
+  blocked_since_.clear();
+  for (const std::string& name : names) {
     exclusion_ends_[name] = now + 2 * timeout_;
     spdlog::warn("worker {} has blocked the job for {:.0f} s and is excluded for {:.0f} s", name,
                  ToSeconds(timeout_), ToSeconds(2 * timeout_));
   }
   timeout_ *= 2;
+}
+
+BlockedWorkerDetector::NameSet BlockedWorkerDetector::ListBlockedWorkers() const {
+  const auto names = std::views::keys(blocked_since_);
+  return {names.begin(), names.end()};
 }
 
 bool BlockedWorkerDetector::IsExcluded(const std::string& name, TimePoint now) const {

@@ -2,9 +2,9 @@
 // excludes them from the job for a time.
 #pragma once
 
-#include <cstddef>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/event_loop.h"
@@ -15,15 +15,18 @@ namespace dsgd {
 class BlockedWorkerDetector {
  public:
   using Activity = proto::job::WorkerStatus::Activity;
+  using NameSet = std::set<std::string>;
 
   void RecordActivity(const std::string& name, Activity activity, TimePoint now);
   void ForgetWorker(const std::string& name) { blocked_since_.erase(name); }
   void ForgetWorkers() { blocked_since_.clear(); }
   void StartAttempt(TimePoint now);
 
-  // Call it every 100 ms.
-  void DetectBlockedWorkers(const std::function<size_t()>& count_healthy_workers, TimePoint now);
+  // `select_causes` maps the blocked workers to those that may be excluded. Call it every 100 ms.
+  void DetectBlockedWorkers(const std::function<NameSet(const NameSet&)>& select_causes,
+                            TimePoint now);
 
+  NameSet ListBlockedWorkers() const;
   bool IsExcluded(const std::string& name, TimePoint now) const;
   // Returns when any worker last made progress, or else the start of the attempt.
   TimePoint GetProgressTime() const { return progressed_at_; }

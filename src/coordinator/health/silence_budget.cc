@@ -8,7 +8,7 @@ bool SilenceBudget::StartSilence(const NodeRecord& node, TimePoint silent_since,
                                  TimePoint now) {
   const uint64_t incarnation = node.identity.incarnation;
   silences_.erase(incarnation);
-  Duration& total = total_durations_[incarnation];
+  Duration& total = total_durations_[node.identity.name];
   total += now - silent_since;
   if (total >= timeout) return false;
   silences_[incarnation] = {&node, now, timeout};
@@ -21,7 +21,7 @@ std::vector<const NodeRecord*> SilenceBudget::UpdateSilences(
   for (auto entry = silences_.begin(); entry != silences_.end();) {
     auto& [incarnation, silence] = *entry;
     const NodeRecord& node = *silence.node;
-    const Duration total = total_durations_[incarnation] +=
+    const Duration total = total_durations_[node.identity.name] +=
         now - std::exchange(silence.counted_until, now);
     const bool is_silent = !node.is_live && node.identity.incarnation == incarnation;
     const bool is_given_up = is_silent && (total >= silence.timeout || is_lost(node));

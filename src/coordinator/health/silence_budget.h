@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <string>
 #include <vector>
 
 #include "protocol/membership_view.h"
@@ -34,9 +35,8 @@ class SilenceBudget {
     Duration timeout{};
   };
 
-  // Both are by incarnation.
-  std::map<uint64_t, Silence> silences_;
-  std::map<uint64_t, Duration> total_durations_;
+  std::map<uint64_t, Silence> silences_;             // By incarnation.
+  std::map<std::string, Duration> total_durations_;  // By name, so a restart does not reset them.
 };
 
 }  // namespace dsgd

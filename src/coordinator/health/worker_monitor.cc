@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/median.h"
+#include "blob/blob_repair.h"
 #include "coordinator/run/ring_order.h"
 #include "coordinator/run/worker_selection.h"
 #include "protocol/relay_tree.h"
@@ -57,12 +57,13 @@ void WorkerMonitor::RecordSessionEnd(const NodeRecord& node, Duration silence_ti
   link_detector_.ForgetStatus(node.identity.incarnation);
   blocked_detector_.ForgetWorker(node.identity.name);
   const TimePoint now = loop_.GetTime();
+  backoff_.RecordSessionEnd(node, now);
   if (node.is_draining || node.is_leaving || !node.fault.empty()) silence_timeout = {};
   if (silences_.StartSilence(node, now - membership_.GetFailureTimeout(), silence_timeout, now)) {
     spdlog::info("worker {} keeps its work for up to {:.1f} s of silence", node.identity.name,
                  ToSeconds(silence_timeout));
   } else {
-    backoff_.RecordSessionEnd(node, now);
+    backoff_.RecordLoss(node, now);
   }
 }
 
@@ -70,7 +71,7 @@ void WorkerMonitor::UpdateSilences(const std::function<bool(const NodeRecord&)>&
   // Every worker waits for a silent one, so the usage of that time shows no straggler.
   if (silences_.IsAwaitingAny()) straggler_detector_.ForgetUsage();
   for (const NodeRecord* node : silences_.UpdateSilences(is_lost, loop_.GetTime()))
-    backoff_.RecordSessionEnd(*node, loop_.GetTime());
+    backoff_.RecordLoss(*node, loop_.GetTime());
 }
 
 void WorkerMonitor::ForgetStatuses() {
@@ -81,9 +82,9 @@ void WorkerMonitor::ForgetStatuses() {
   straggler_detector_.ForgetUsage();
 }
 
-void WorkerMonitor::UpdateBackoffs() {
+void WorkerMonitor::UpdateBackoffs(bool is_building_segments) {
   UpdateSilences([this](const NodeRecord& node) { return IsRefusing(DescribeNode(node)); });
-  suspended_incarnations_.clear();
+  const std::set<uint64_t> previous = std::exchange(suspended_incarnations_, {});
   needs_slow_workers_ = false;
   if (!slow_incarnations_.empty()) {
     const std::vector<const NodeRecord*> fast_workers = ListHealthyRecords();
@@ -92,18 +93,26 @@ void WorkerMonitor::UpdateBackoffs() {
         fast_workers.size() < replica_count_ ||
         (replica_count_ > 1 && !SpanDomains(fast_workers) && SpanDomains(ListHealthyRecords()));
   }
-  std::set<uint64_t> incarnations;
-  size_t returned_count = 0;
-  for (const NodeRecord* node : backoff_.UpdatePeriods(loop_.GetTime())) {
-    incarnations.insert(node->identity.incarnation);
-    returned_count += GetHealth(DescribeNode(*node)) == NodeHealth::kHealthy ? 1 : 0;
+  if (backoff_.IsEmpty()) return;
+  const TimePoint now = loop_.GetTime();
+  backoff_.UpdatePeriods(now);
+  std::vector<const NodeRecord*> workers = ListHealthyRecords();
+  const std::vector<const NodeRecord*> crashing = backoff_.SelectCrashLoops(workers, now);
+  if (is_building_segments || workers.size() >= crashing.size() + replica_count_) {
+    for (const NodeRecord* node : crashing) {
+      suspended_incarnations_.insert(node->identity.incarnation);
+      std::erase(workers, node);
+      if (!previous.contains(node->identity.incarnation))
+        spdlog::warn("worker {} keeps restarting and gets no work for now", node->identity.name);
+    }
   }
-  if (incarnations.empty()) return;
+  const auto returned = std::ranges::partition(
+      workers, [&](const NodeRecord* node) { return !backoff_.HasRecentLoss(*node, now); });
   // If many workers timed out, the cause was not theirs.
-  const size_t other_count = ListHealthyRecords().size() - returned_count;
-  if (other_count >= replica_count_ && returned_count <= 2 + other_count / 10) {
-    suspended_incarnations_ = std::move(incarnations);
-  }
+  const size_t other_count = workers.size() - returned.size();
+  if (other_count < replica_count_ || returned.size() > 2 + other_count / 10) return;
+  for (const NodeRecord* node : returned)
+    suspended_incarnations_.insert(node->identity.incarnation);
 }
 
 const WorkerMonitor::Status* WorkerMonitor::FindStatus(const Node& node) const {
@@ -162,11 +171,31 @@ bool WorkerMonitor::HasLittleMemory(const NodeRecord& node) const {
   const auto get_limit = [](const NodeRecord& record) {
     return static_cast<double>(record.identity.memory_limit_bytes);
   };
-  std::vector<double> limits = {get_limit(node)};
+  std::vector<double> limits;  // The larger ones.
+  size_t worker_count = 1;
   for (const NodeRecord* worker : ListHealthyRecords()) {
-    if (worker != &node) limits.push_back(get_limit(*worker));
+    if (worker != &node) ++worker_count;
+    if (get_limit(node) < kLittleMemoryRatio * get_limit(*worker))
+      limits.push_back(get_limit(*worker));
   }
-  return get_limit(node) < kLittleMemoryRatio * ComputeMedian(std::move(limits));
+  if (2 * limits.size() >= worker_count) return true;
+  // The smallest worker limits the size of each worker's part.
+  std::ranges::sort(limits, std::greater());
+  double count = 0;
+  return std::ranges::any_of(limits, [&](double limit) {
+    return ++count * limit > static_cast<double>(worker_count) * get_limit(node);
+  });
+}
+
+std::map<std::string, uint32_t> WorkerMonitor::MapWorkersToHosts() const {
+  std::vector<Node> nodes;
+  for (const auto& [name, record] : membership_.GetNodes()) {
+    if (record.identity.role == NodeRole::kWorker) nodes.push_back(DescribeNode(record));
+  }
+  std::map<std::string, uint32_t> hosts;
+  for (size_t index = 0; const uint32_t host : ListHostIndices(nodes))
+    hosts[nodes[index++].name()] = host;
+  return hosts;
 }
 
 NodeHealth WorkerMonitor::GetHealth(const Node& node) const {
@@ -261,9 +290,38 @@ void WorkerMonitor::ExtendLinkExclusions(Duration duration) {
     link_detector_.ExtendExclusions(duration, loop_.GetTime());
 }
 
+// A failing disk explains why a worker is blocked, and the others may only wait for it. The idle
+// workers that share the disk would block the job next. Without such a disk, if many hosts or most
+// workers are blocked, the cause is not theirs.
+std::set<std::string> WorkerMonitor::SelectBlockingWorkers(
+    const std::set<std::string>& blocked_names) const {
+  const std::map<std::string, uint32_t> hosts = MapWorkersToHosts();
+  const auto has_failing_disk = [this](const std::string& name) {
+    const NodeRecord& node = membership_.GetNodes().at(name);
+    return node.is_live && !node.fault.empty() && !HasFullDisk(&node);
+  };
+  std::set<uint32_t> blocked_hosts;
+  std::set<uint32_t> failing_hosts;
+  for (const std::string& name : blocked_names) {
+    blocked_hosts.insert(hosts.at(name));
+    if (has_failing_disk(name)) failing_hosts.insert(hosts.at(name));
+  }
+  std::set<std::string> names;
+  for (const auto& [name, host] : hosts) {
+    if (failing_hosts.contains(host) && has_failing_disk(name)) names.insert(name);
+  }
+  if (names.empty() && blocked_hosts.size() <= kToleratedFailureCount &&
+      blocked_names.size() <= std::max(kToleratedFailureCount, hosts.size() / 2)) {
+    names = blocked_names;
+  }
+  const auto remains = [&](const NodeRecord* node) { return !names.contains(node->identity.name); };
+  if (std::ranges::none_of(ListHealthyRecords(), remains)) return {};
+  return names;
+}
+
 void WorkerMonitor::DetectBlockedWorkers() {
-  blocked_detector_.DetectBlockedWorkers([this] { return ListHealthyRecords().size(); },
-                                         loop_.GetTime());
+  blocked_detector_.DetectBlockedWorkers(
+      std::bind_front(&WorkerMonitor::SelectBlockingWorkers, this), loop_.GetTime());
 }
 
 void WorkerMonitor::DetectStragglers(const Placement& placement, const ProgressEstimate& estimate) {

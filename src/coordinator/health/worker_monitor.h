@@ -38,16 +38,22 @@ class WorkerMonitor final : public WorkerView {
   // For the rest of the job, this process counts as one that has ended.
   void RecordFailure(const NodeRecord& node) {
     failed_incarnations_.insert(node.identity.incarnation);
-    failed_names_.insert(node.identity.name);
   }
-  size_t CountFailedWorkers() const { return failed_names_.size(); }
-  // Returns whether the median healthy worker has clearly more memory than `node`.
+  // Returns whether the healthy workers with clearly more memory than `node` are the majority, or
+  // can hold a larger job than all can.
   bool HasLittleMemory(const NodeRecord& node) const;
+  std::vector<const NodeRecord*> ListHealthyRecords() const;
+  // Returns the host of each worker of this term by name, as ListHostIndices.
+  std::map<std::string, uint32_t> MapWorkersToHosts() const;
 
   NodeHealth GetHealth(const Node& node) const override;
   bool IsAwaited(const Node& node) const override {
     return GetHealth(node) <= NodeHealth::kRetiring &&
            !membership_.GetNodes().at(node.name()).is_live;
+  }
+  bool HasSession(const std::string& name) const override {
+    const auto entry = membership_.GetNodes().find(name);
+    return entry != membership_.GetNodes().end() && entry->second.is_live;
   }
   bool IsLeaving(const Node& node) const override {
     return GetHealth(node) == NodeHealth::kRetiring &&
@@ -89,6 +95,9 @@ class WorkerMonitor final : public WorkerView {
 
   // As the methods of BlockedWorkerDetector.
   void DetectBlockedWorkers();
+  std::set<std::string> ListBlockedWorkers() const {
+    return blocked_detector_.ListBlockedWorkers();
+  }
   void ForgetBlockedWorkers() { blocked_detector_.ForgetWorkers(); }
   TimePoint GetProgressTime() const { return blocked_detector_.GetProgressTime(); }
 
@@ -100,11 +109,12 @@ class WorkerMonitor final : public WorkerView {
   }
 
   // Suspends the workers in a backoff period, unless they are needed, and reinstates slow ones that
-  // are. Call it every 100 ms.
-  void UpdateBackoffs();
+  // are. Call it every 100 ms, and after a change of the sessions. While `is_building_segments`, a
+  // restart repeats work, so a worker in a crash loop is suspended even if replicas need it.
+  void UpdateBackoffs(bool is_building_segments = false);
 
  private:
-  std::vector<const NodeRecord*> ListHealthyRecords() const;
+  std::set<std::string> SelectBlockingWorkers(const std::set<std::string>& blocked_names) const;
   NodePredicate MakeReachabilityPredicate(const Placement& placement) const;
   void UpdateSilences(const std::function<bool(const NodeRecord&)>& is_lost);
 
@@ -124,7 +134,6 @@ class WorkerMonitor final : public WorkerView {
   std::map<std::string, uint64_t> retired_incarnations_;  // By name, until the worker restarts.
   bool needs_slow_workers_ = false;  // The others are too few, or in one domain.
   std::set<uint64_t> failed_incarnations_;
-  std::set<std::string> failed_names_;
 };
 
 }  // namespace dsgd

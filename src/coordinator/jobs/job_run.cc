@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/proto.h"
+#include "coordinator/health/repeated_slots.h"
 #include "coordinator/health/worker_monitor.h"
 #include "coordinator/jobs/directory_view.h"
 #include "coordinator/jobs/fetched_blobs.h"
@@ -119,7 +120,17 @@ class JobRun::State {
         GetTime() - attempt_->passes.GetAdvanceTime() > kMinStallTime) {
       return {JobWait::kFault, "training makes no progress while segments lack replicas"};
     }
+    if (attempt_->controller.IsIngesting()) {
+      std::string reason = attempt_->repeated_slots.GetWaitingReason(state_.placement(), monitor_);
+      if (!reason.empty()) return {JobWait::kFault, std::move(reason)};
+    }
     if (GetTime() - std::max(monitor_.GetProgressTime(), delayed_at_) <= kMinStallTime) return {};
+    if (const std::set<std::string> names = monitor_.ListBlockedWorkers(); !names.empty()) {
+      return {JobWait::kFault,
+              fmt::format("no worker reports progress, and {} have unfinished work, such as {}; "
+                          "check their links, disks and logs",
+                          names.size(), *names.begin())};
+    }
     return {JobWait::kFault,
             "no worker reports progress; check the workers' links, disks and logs"};
   }
@@ -179,6 +190,7 @@ class JobRun::State {
     // The next pass, while the workers only save its rows for a suspension.
     std::optional<PassRelease> held_pass;
     CutCollector cuts;
+    RepeatedSlots repeated_slots;
   };
 
   TimePoint GetTime() const { return context_.loop.GetTime(); }
@@ -245,7 +257,7 @@ class JobRun::State {
   void RunTick() {
     if (is_finished_) return;
     memory_.RecordTransferOverlap();
-    monitor_.UpdateBackoffs();
+    UpdateBackoffs();
     if (GetPhase(state_) != RunPhase::kWaiting) {
       monitor_.DetectBrokenLinks(state_.placement(), attempt_->controller.IsIngesting());
       // No other worker could fetch a shard that has no readable copy.
@@ -264,6 +276,10 @@ class JobRun::State {
     }
     ScheduleAdvance();
     context_.loop.PostAfter(kTickInterval, scope_.Bind([this] { RunTick(); }));
+  }
+
+  void UpdateBackoffs() {
+    monitor_.UpdateBackoffs(!HasPlacedSegments(state_) || attempt_->controller.IsIngesting());
   }
 
   void HandleNodeChange(const NodeRecord& node) {
@@ -355,7 +371,7 @@ class JobRun::State {
       return Apply(AttemptEnd{"a version that it reads has lost a blob"});
     // Until the term has settled, a node without a session may not have found this leader yet.
     if (context_.membership.IsSettled() && std::exchange(is_placement_stale_, false)) {
-      has_unplanned_node_change_ = false;
+      if (std::exchange(has_unplanned_node_change_, false)) UpdateBackoffs();
       // The first pass must not start with a replica less because of an exclusion.
       if (HasPlacedSegments(state_) && IsBeforeTraining(state_) &&
           !attempt_->controller.IsIngesting())
@@ -458,6 +474,8 @@ class JobRun::State {
          next.slot_moves() | std::views::drop(state_.placement().slot_moves_size())) {
       spdlog::warn("job {}: {} takes over ingest slot {}", spec_->job_id,
                    GetNode(next, move.node()).name(), move.slot());
+      if (const auto end = attempt_->repeated_slots.RecordMove(next, move, GetTime()))
+        return Apply(*end);
     }
     // The lag rule and the windows of visits bound what the survivors cannot count.
     if (step.removes_failed_member && attempt_->passes.MayLoseBlocks(state_)) {

@@ -2,12 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 namespace dsgd {
-namespace {
-
-constexpr size_t kMaxFailedWorkerCount = 2;
-
-}  // namespace
 
 bool WorkerFailures::RecordReport(const RunState& state, const NodeRecord& node,
                                   const proto::job::Report& report, bool has_shared_memory) {
@@ -22,8 +19,11 @@ bool WorkerFailures::RecordReport(const RunState& state, const NodeRecord& node,
                     AttemptEnd::kCacheOverflow};
   } else if (report.has_failure()) {
     if (!job_failure_) job_failure_ = {report.failure()};
-  } else if (report.has_local_failure()) {
-    ExcludeWorker(node, report.local_failure());
+  } else if (report.has_input_failure() && HasPlacedSegments(state) && !HasTrained(state)) {
+    // Another slot has finished, so the input has changed since. The next attempt lists it again.
+    attempt_end_ = {report.input_failure()};
+  } else if (report.has_input_failure() || report.has_local_failure()) {
+    RecordError(node, report.has_input_failure() ? report.input_failure() : report.local_failure());
     return true;
   }
   if (!report.has_memory_failure()) return false;
@@ -36,7 +36,7 @@ bool WorkerFailures::RecordReport(const RunState& state, const NodeRecord& node,
   } else if (!monitor_.HasLittleMemory(node)) {
     RecordMemoryShortage(state, report.memory_failure());
   } else {
-    ExcludeWorker(node, report.memory_failure());
+    ExcludeSmallWorker(state, node, report.memory_failure());
     return true;
   }
   return false;
@@ -55,18 +55,48 @@ void WorkerFailures::RecordMemoryShortage(const RunState& state, const std::stri
       (monitor_.MayGainWorkers() && !state.has_worker_wait_expired())) {
     attempt_end_ = {reason, AttemptEnd::kTooFewWorkers};
   } else if (!job_failure_) {
-    job_failure_ = {reason};
+    job_failure_ = {last_exclusion_.empty()
+                        ? reason
+                        : fmt::format("{}; on the other workers: {}", last_exclusion_, reason)};
   }
 }
 
-// The job continues as after a crash, until so many workers fail that the cause is not theirs.
+// The job continues as after a crash, until so many hosts fail that the cause is not theirs.
+void WorkerFailures::RecordError(const NodeRecord& node, const std::string& reason) {
+  ExcludeWorker(node, reason);
+  failed_names_.insert(node.identity.name);
+  std::map<uint32_t, size_t> failed_counts;  // By host.
+  const std::map<std::string, uint32_t> hosts = monitor_.MapWorkersToHosts();
+  for (const std::string& name : failed_names_) ++failed_counts[hosts.at(name)];
+  // Each further worker of such a host would repeat the work that leads to the error.
+  if (const uint32_t host = hosts.at(node.identity.name);
+      failed_counts[host] > kToleratedFailureCount) {
+    for (const NodeRecord* worker : monitor_.ListHealthyRecords()) {
+      if (hosts.at(worker->identity.name) == host) ExcludeWorker(*worker, reason);
+    }
+  }
+  const bool is_widespread = failed_counts.size() > kToleratedFailureCount ||
+                             monitor_.CountExpectedWorkers() == 0 ||
+                             (failed_counts.size() > 1 && monitor_.ListHealthyRecords().empty());
+  if (is_widespread && !job_failure_) job_failure_ = {reason};
+}
+
+// The remaining workers decide whether the job fits. Once several have failed, the others of their
+// size are not tried, since each could cost an attempt.
+void WorkerFailures::ExcludeSmallWorker(const RunState& state, const NodeRecord& node,
+                                        const std::string& reason) {
+  ExcludeWorker(node, reason);
+  if (++small_worker_count_ <= kToleratedFailureCount || !IsBeforeTraining(state)) return;
+  for (const NodeRecord* worker : monitor_.ListHealthyRecords()) {
+    if (worker->identity.memory_limit_bytes <= node.identity.memory_limit_bytes)
+      ExcludeWorker(*worker, reason);
+  }
+}
+
 void WorkerFailures::ExcludeWorker(const NodeRecord& node, const std::string& reason) {
   spdlog::warn("job {}: worker {} is excluded: {}", spec_.job_id, node.identity.name, reason);
   monitor_.RecordFailure(node);
   last_exclusion_ = fmt::format("{} was excluded: {}", node.identity.name, reason);
-  const bool is_widespread =
-      monitor_.CountFailedWorkers() > kMaxFailedWorkerCount || monitor_.CountExpectedWorkers() == 0;
-  if (is_widespread && !job_failure_) job_failure_ = {reason};
 }
 
 }  // namespace dsgd

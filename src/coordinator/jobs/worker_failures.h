@@ -1,8 +1,9 @@
 // Decides what a failure that a worker reports ends: the worker's part in the job, the attempt or
-// the job.
+// the job (journal/design/faulty-machines.md).
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "coordinator/health/worker_monitor.h"
@@ -28,13 +29,17 @@ class WorkerFailures {
   std::string DescribeLastExclusion() const;
 
  private:
+  void RecordError(const NodeRecord& node, const std::string& reason);
   void RecordMemoryShortage(const RunState& state, const std::string& reason);
+  void ExcludeSmallWorker(const RunState& state, const NodeRecord& node, const std::string& reason);
   void ExcludeWorker(const NodeRecord& node, const std::string& reason);
 
   const JobRunSpec& spec_;
   WorkerMonitor& monitor_;
   std::optional<JobFailure> job_failure_;
   std::optional<AttemptEnd> attempt_end_;
+  std::set<std::string> failed_names_;  // Of the workers that have reported an error.
+  size_t small_worker_count_ = 0;       // Excluded for their memory limits.
   std::string last_exclusion_;
 };
 

@@ -105,6 +105,7 @@ AttemptStep AttemptController::StartAttempt(const RunState& state, Instant now) 
   if (blobs_.HasUrgentHandover()) return AttemptWait{};
   const std::vector<Node> workers = workers_.ListHealthyWorkers();
   if (auto step = outages_.AwaitWorkers(state, workers.size(), now.time)) return *step;
+  if (auto wait = outages_.AwaitBackoff(state, now)) return *std::move(wait);
   RunState next = SelectCheckpoint(state, blobs_);
   const bool can_resume =
       HasReadableCheckpoint(next, blobs_) && !LacksMemoryForCheckpoint(spec_, next, workers_);

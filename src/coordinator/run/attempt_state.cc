@@ -43,6 +43,10 @@ RunState BeginAttempt(const JobRunSpec& spec, const RunState& state, const Worke
   next.set_attempt(state.attempt() + 1);
   next.set_attempt_started_at_ms(unix_ms);
   next.clear_placement();
+  if (!HasTrained(next)) {  // Nothing depends on an earlier listing yet.
+    next.clear_fingerprint();
+    next.clear_content_digest();
+  }
   const std::vector<Node> selected = SelectIngestWorkers(spec, state, workers);
   next.mutable_placement()->mutable_nodes()->Assign(selected.begin(), selected.end());
   next.clear_resumed_checkpoint();
@@ -95,6 +99,10 @@ std::variant<RunState, JobFailure> EndAttempt(RunState state, const AttemptEnd& 
     return JobFailure{
         fmt::format("gave up after {} attempts; in the last, {}", state.attempt(), end.reason)};
   }
+  if (state.epochs_committed() > state.resumed_checkpoint().epoch_count())
+    state.clear_consecutive_loss_count();
+  if (end.cause == AttemptEnd::kLoss)
+    state.set_consecutive_loss_count(state.consecutive_loss_count() + 1);
   if (end.cause == AttemptEnd::kUnequalSegments) state.set_requires_equal_segments(true);
   if (end.cause == AttemptEnd::kCacheOverflow)
     state.set_cache_overflow_worker_count(state.healthy_worker_count());

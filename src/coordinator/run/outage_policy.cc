@@ -26,6 +26,9 @@ constexpr Duration kMinOutageTimeout = 90s;
 constexpr Duration kVersionShardTimeout = 2min;
 // The time within which the workers behind a partition reconnect after the first of them has.
 constexpr Duration kReconnectionTimeout = 3s;
+// From this count on, the delay before an attempt doubles from 1 s with each consecutive loss.
+constexpr uint32_t kMinLossCountForBackoff = 3;
+constexpr uint32_t kMaxBackoffExponent = 5;
 
 JobFailure CreateNoWorkerFailure(Duration blocked_time) {
   return {fmt::format("no worker has been available for {:.0f} s", ToSeconds(blocked_time))};
@@ -101,8 +104,23 @@ std::optional<AttemptStep> OutagePolicy::AwaitWorkers(const RunState& state, siz
         "{:.0f} s for more",
         worker_count, workers_.CountExpectedWorkers(), ToSeconds(kNoWorkerTimeout))};
   }
-  if (awaits_arrivals) return AttemptStep();
-  return std::nullopt;
+  if (!awaits_arrivals) return std::nullopt;
+  return AttemptWait{fmt::format("the job waits for more than {} of the cluster's {} workers",
+                                 worker_count, workers_.CountExpectedWorkers())};
+}
+
+// A new leader continues the backoff, unless its clock is behind that of the previous one.
+std::optional<AttemptWait> OutagePolicy::AwaitBackoff(const RunState& state, Instant now) {
+  const uint32_t count = state.consecutive_loss_count();
+  if (count < kMinLossCountForBackoff || state.timer() == RunState::QUEUE) return std::nullopt;
+  const Duration delay = 1s * (1 << std::min(count - kMinLossCountForBackoff, kMaxBackoffExponent));
+  const Duration elapsed =
+      std::max<Duration>(MeasureBlockedTime(true, now.time, backoff_since_),
+                         std::chrono::milliseconds(now.unix_ms - state.timer_started_at_ms()));
+  if (elapsed >= delay) return std::nullopt;
+  return AttemptWait{
+      fmt::format("{} attempts in a row were lost to failures; the next starts after {:.0f} s",
+                  count, ToSeconds(delay))};
 }
 
 // After a power cut or a partition the workers return at different times. A job that has lacked

@@ -32,6 +32,8 @@ class OutagePolicy {
   // Returns nothing if an attempt should start on the `worker_count` healthy workers.
   std::optional<AttemptStep> AwaitWorkers(const RunState& state, size_t worker_count,
                                           TimePoint now);
+  // Returns nothing once the backoff after the last attempt has elapsed.
+  std::optional<AttemptWait> AwaitBackoff(const RunState& state, Instant now);
   // Covers the shards that an ingest fetches.
   AttemptStep AwaitShards(const RunState& state, TimePoint now);
   // No in-sync replica of `segments` is reachable.
@@ -61,6 +63,7 @@ class OutagePolicy {
   std::optional<TimePoint> checkpoint_missing_since_;
   std::optional<TimePoint> blocked_since_;
   std::optional<TimePoint> startable_since_;
+  std::optional<TimePoint> backoff_since_;
   std::optional<TimePoint> retaining_since_;
   std::optional<TimePoint> cut_off_since_;
   std::optional<TimePoint> segments_awaited_at_;

@@ -71,7 +71,7 @@ const RestoreStatus* FindRestoreStatus(const WorkerView& workers, const Node& no
 }
 
 bool MayLoadOtherJobsSegments(const JobRunSpec& spec, const RunState& state) {
-  return spec.reuses_segments && !state.has_content_digest();
+  return spec.reuses_segments && state.summary_json().empty();
 }
 
 struct Holder {
@@ -248,10 +248,6 @@ class RestorePlanner {
     if (step != RestoreOrder::INGEST) return next;
     next.mutable_restore()->set_key(ComputeDatasetKey(spec_));
     *next.mutable_placement() = PlaceIngest(PredictGridSize());
-    if (!HasTrained(state_)) {  // Nothing depends on the earlier listing yet.
-      next.clear_fingerprint();
-      next.clear_content_digest();
-    }
     return next;
   }
 

@@ -110,14 +110,13 @@ bool SlotPlanner::HasSilentHost() const {
 }
 
 Duration SlotPlanner::ComputeReturnTimeout() const {
-  const std::vector<Node> candidates = workers_.ListHealthyWorkers();
   uint64_t received_snapshot_count = 0;
   uint64_t snapshot_bytes = 0;
   const size_t building_count =
       std::min<size_t>(hosts_.size(), CountSegmentWorkers(ListSpeeds(placement_)));
   for (uint32_t slot = 0; slot < building_count; ++slot) {
     const Node& node = GetNode(placement_, hosts_[slot].node);
-    if (IsLost(hosts_[slot]) && std::ranges::count(candidates, node.name(), &Node::name) == 0) {
+    if (IsLost(hosts_[slot]) && !workers_.HasSession(node.name())) {
       received_snapshot_count = std::max(received_snapshot_count,
                                          HasSnapshotCopy(slot) ? 1 : kRereadBytesPerSnapshotByte);
     }

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -42,6 +43,8 @@ class WorkerView {
   virtual uint64_t GetMemoryLimit(const Node& node) const = 0;
   // Whether the node has no session, and is healthy only in that the job awaits its return.
   virtual bool IsAwaited(const Node& node) const = 0;
+  // Whether any process of that worker has a session.
+  virtual bool HasSession(const std::string& name) const = 0;
   // Whether the node is retiring because its process will exit soon.
   virtual bool IsLeaving(const Node& node) const = 0;
   virtual bool IsSlow(const Node& node) const = 0;

@@ -340,7 +340,9 @@ void WorkerRun::SendReport(proto::job::Report report, std::vector<Buffer> attach
 
 void WorkerRun::FailIngest(const Error& error) {
   proto::job::Report report = DescribeFailure(error);
-  if (!report.has_local_failure()) return Fail(error);
+  // This worker's mount may be empty or outdated, so the coordinator lets another worker try.
+  if (error.GetCode() == ErrorCode::kInvalidInput) report.set_input_failure(error.what());
+  if (!report.has_local_failure() && !report.has_input_failure()) return Fail(error);
   spdlog::error("the ingest of job {} failed on this worker: {}", definition_.job_id(),
                 error.what());
   report.set_slot_generation(placement_->generation());

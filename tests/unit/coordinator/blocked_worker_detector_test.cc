@@ -15,7 +15,7 @@ class BlockedWorkerDetectorTest : public testing::Test {
     for (const TimePoint end_time = now + duration; now < end_time; now += 1s) {
       for (size_t index = 0; index < activities.size(); ++index)
         detector.RecordActivity(std::to_string(index), activities[index], now);
-      detector.DetectBlockedWorkers([&] { return activities.size(); }, now);
+      detector.DetectBlockedWorkers(std::identity(), now);
     }
   }
 
@@ -37,11 +37,6 @@ TEST_F(BlockedWorkerDetectorTest, AnExclusionEndsAndTheTimeoutDoubles) {
   EXPECT_FALSE(detector.IsExcluded("0", now));
   RunFor(20s, {WorkerStatus::BLOCKED, WorkerStatus::IDLE});
   EXPECT_TRUE(detector.IsExcluded("0", now));
-}
-
-TEST_F(BlockedWorkerDetectorTest, KeepsTheLastWorkers) {
-  RunFor(90s, {WorkerStatus::BLOCKED, WorkerStatus::BLOCKED});
-  EXPECT_FALSE(detector.IsExcluded("0", now));
 }
 
 }  // namespace

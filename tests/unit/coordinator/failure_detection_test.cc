@@ -136,6 +136,26 @@ TEST_F(FailureDetectionTest, ManyWorkersThatTimedOutAtOnceHaveNoBackoff) {
   EXPECT_EQ(monitor.ListHealthyWorkers().size(), kWorkerCount);
 }
 
+TEST_F(FailureDetectionTest, BlockedWorkersAreExcludedOnlyIfTheyAreFewAndOthersRemain) {
+  // Returns the number of excluded workers. The first `survivor_count` workers are in service.
+  const auto block_workers = [&](size_t count, size_t survivor_count = kWorkerCount) {
+    WorkerMonitor monitor = CreateMonitor();
+    const std::vector<const NodeRecord*> workers = monitor.ListHealthyRecords();
+    for (const NodeRecord* worker : workers | std::views::drop(survivor_count))
+      monitor.RecordFailure(*worker);
+    WorkerMonitor::Status status;
+    status.set_activity(WorkerMonitor::Status::BLOCKED);
+    for (const NodeRecord* worker : workers | std::views::take(count))
+      monitor.RecordStatus(*worker, status);
+    cluster_.simulator.RunFor(90s);
+    monitor.DetectBlockedWorkers();
+    return monitor.CountExcludedWorkers();
+  };
+  EXPECT_EQ(block_workers(2), 2);
+  EXPECT_EQ(block_workers(3), 0);
+  EXPECT_EQ(block_workers(2, /*survivor_count=*/2), 0);
+}
+
 TEST_F(FailureDetectionTest, LinkTimeoutFollowsStallsThatEndedByThemselves) {
   WorkerMonitor monitor = CreateMonitor();
   Placement placement;

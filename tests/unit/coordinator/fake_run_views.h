@@ -72,6 +72,11 @@ class FakeWorkers final : public WorkerView {
   bool IsAwaited(const Node& node) const override {
     return processes[node.incarnation()].is_awaited;
   }
+  bool HasSession(const std::string& name) const override {
+    return std::ranges::any_of(processes, [&](const Worker& worker) {
+      return worker.node.name() == name && worker.health <= NodeHealth::kRetiring;
+    });
+  }
   bool IsLeaving(const Node& node) const override {
     return processes[node.incarnation()].is_leaving;
   }
