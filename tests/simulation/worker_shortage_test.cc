@@ -1,40 +1,15 @@
 // A job starts or restarts while some of the cluster's workers are missing.
 #include <gmock/gmock.h>
 
+#include "simulation/memory_limits.h"
 #include "simulation/script.h"
 #include "simulation/simulation.h"
-#include "support/memory_input_source.h"
 
 namespace dsgd {
 namespace {
 
 using namespace std::chrono_literals;
 using testing::HasSubstr;
-
-// Most of the job's memory is user rows, which the workers divide among them.
-auto UseMemoryLimit(uint64_t limit_bytes) {
-  return [=](Scenario& scenario) {
-    std::vector<TestRating> ratings(6000);
-    for (size_t index = 0; index < ratings.size(); ++index) {
-      ratings[index] = {std::to_string(index), std::to_string(index % 20),
-                        static_cast<float>(1 + index % 5)};
-    }
-    scenario.worker_count = scenario.domain_count = 12;
-    scenario.thread_count = 1;
-    scenario.memory_limit_bytes = limit_bytes;
-    scenario.needs_memory_of_all_workers = true;
-    scenario.cpu_counts.clear();
-    scenario.faults.clear();
-    scenario.jobs = {{.submit_delay = 5s}};
-    JobRequest& request = scenario.jobs.front().request;
-    request.model = "model";
-    request.request_id = "request";
-    request.input.inputs = {"/users"};
-    request.options = {.rank = 256, .epochs = 2, .grid_size = 12};
-    request.options.validation_fraction = 0;
-    scenario.inputs["/users"] = std::make_shared<MemoryInputSource>(std::move(ratings));
-  };
-}
 
 // Returns the job's final status. It ignores the checker, whose reference has no memory limit.
 Json RunWithMemoryLimit(uint64_t limit_bytes,
@@ -139,6 +114,10 @@ TEST(WorkerShortage, AJobIsSuspendedOnlyIfItCanResumeWithAllReplicas) {
     }
     EXPECT_GT(refusal_count, 0);
   }
+}
+
+TEST(WorkerShortage, AJobWithoutMemoryForAFourthReplicaKeepsSparesForRepairs) {
+  EXPECT_EQ(CountAttemptsAfterThreeFailures(FindLimitOfThreeReplicas(), /*job_index=*/1), 1);
 }
 
 TEST(WorkerShortage, AJobThatFitsCommitsWhenWorkersStartOneByOne) {

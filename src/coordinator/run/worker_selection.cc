@@ -62,8 +62,8 @@ JobSize GetTrainingSize(const JobRunSpec& spec, const RunState& state) {
   return size;
 }
 
-bool FitsIntoMemory(const JobRunSpec& spec, const DatasetSummary& summary,
-                    const std::vector<Node>& workers, uint64_t limit_bytes) {
+JobSize GetPlannedSize(const JobRunSpec& spec, const DatasetSummary& summary,
+                       const std::vector<Node>& workers) {
   JobSize size = GetJobSize(summary, spec.options);
   size.grid_size = spec.options.grid_size.value_or(summary.grid_size);
   Placement placement;
@@ -75,8 +75,48 @@ bool FitsIntoMemory(const JobRunSpec& spec, const DatasetSummary& summary,
   size.replicas_per_worker =
       GetReservedReplicaCount(spec.replica_count, size.worker_count, GetMaxWorkersPerHost(workers));
   size.fetched_versions = EstimateFetchedVersions(spec, size.worker_count);
-  const uint64_t bytes = EstimateWorkerMemory(AddJobProperties(spec, size)).GetPeakBytes();
+  return AddJobProperties(spec, size);
+}
+
+bool FitsIntoMemory(const JobRunSpec& spec, const DatasetSummary& summary,
+                    const std::vector<Node>& workers, uint64_t limit_bytes) {
+  const uint64_t bytes =
+      EstimateWorkerMemory(GetPlannedSize(spec, summary, workers)).GetPeakBytes();
   return bytes + bytes / kGrowthDivisor <= limit_bytes;
+}
+
+// Returns how many workers may be lost, up to kToleratedFailureCount, before the others lack the
+// memory for all replicas. It is 0 if the job does not fit.
+size_t CountRepairableLosses(const JobRunSpec& spec, const DatasetSummary& summary,
+                             const std::vector<Node>& workers, size_t spare_count,
+                             uint64_t limit_bytes) {
+  JobSize size = GetPlannedSize(spec, summary, workers);
+  size.replicas_per_worker = spec.replica_count;
+  if (EstimateWorkerMemory(size).GetRequiredBytes(/*can_spill=*/true) > limit_bytes) return 0;
+  const uint64_t segment_count = std::min<uint64_t>(workers.size() - spare_count, size.grid_size);
+  const uint64_t capacity = std::min(segment_count, CountFittingReplicas(size, limit_bytes));
+  const uint64_t needed_count = (segment_count * spec.replica_count + capacity - 1) / capacity;
+  return std::min(kToleratedFailureCount, workers.size() - std::min(workers.size(), needed_count));
+}
+
+// A spare costs each worker a small part of its memory, and a further replica a third. `workers`
+// have equal segments.
+std::vector<Node> AddSparesForRepairs(const JobRunSpec& spec, const DatasetSummary& summary,
+                                      std::vector<Node> workers, uint64_t limit_bytes) {
+  if (workers.size() <= spec.replica_count || spec.replica_count == 1) return workers;
+  size_t loss_count = CountRepairableLosses(spec, summary, workers, 0, limit_bytes);
+  const size_t max_spare_count =
+      std::min(kToleratedFailureCount, workers.size() - spec.replica_count);
+  for (size_t spare_count = 1; spare_count <= max_spare_count; ++spare_count) {
+    std::vector<Node> candidate = workers;
+    for (size_t index = 0; index < candidate.size(); ++index)
+      candidate[index].set_speed(index + spare_count < candidate.size() ? 1 : 0);
+    const size_t count = CountRepairableLosses(spec, summary, candidate, spare_count, limit_bytes);
+    if (count <= loss_count) continue;
+    loss_count = count;
+    workers = std::move(candidate);
+  }
+  return workers;
 }
 
 // How many of a ring position's replicas fit into each worker's memory.
@@ -188,12 +228,17 @@ std::vector<Node> SelectIngestWorkers(const JobRunSpec& spec, const RunState& st
   if (healthy.empty() || (!has_summary && !spec.gate.previous)) return select(UINT32_MAX);
   const DatasetSummary summary =
       has_summary ? ParseSummary(state) : spec.gate.previous->metadata.dataset;
-  const auto fits = [&, limit_bytes = workers.GetMinMemoryBytes()](uint32_t max_speed) {
+  const uint64_t limit_bytes = workers.GetMinMemoryBytes();
+  const auto fits = [&](uint32_t max_speed) {
     return FitsIntoMemory(spec, summary, select(max_speed), limit_bytes);
   };
   const uint32_t top_speed = std::ranges::max(healthy, {}, &Node::speed).speed();
-  if (top_speed == 0 || fits(top_speed)) return select(top_speed);
-  return select(*std::ranges::partition_point(std::views::iota(1U, top_speed + 1), fits) - 1);
+  if (fits(top_speed)) return select(top_speed);
+  const auto speeds = std::views::iota(1U, top_speed + 1);
+  const auto max_speed =
+      static_cast<uint32_t>(std::ranges::partition_point(speeds, fits) - speeds.begin());
+  if (max_speed > 0 || state.requires_equal_segments()) return select(max_speed);
+  return AddSparesForRepairs(spec, summary, select(0), limit_bytes);
 }
 
 std::vector<Node> ArrangeSharedHosts(std::vector<Node> workers, uint32_t grid_size,

@@ -21,6 +21,7 @@ std::vector<proto::job::Node> SelectIngestWorkers(std::vector<proto::job::Node> 
 
 // As above, but it caps the speeds until the largest segment fits into every worker's memory. The
 // job is assumed to be slightly larger than its model's previous version, until its size is known.
+// If even equal segments leave no memory for the replicas of lost workers, the last become spares.
 std::vector<proto::job::Node> SelectIngestWorkers(const JobRunSpec& spec, const RunState& state,
                                                   const WorkerView& workers);
 
