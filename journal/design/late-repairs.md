@@ -70,16 +70,18 @@ The deferral [broke P4](../bugs/training/deferred-repair-loses-epochs.md), so it
 | Rule | Reason |
 |---|---|
 | A joiner is [a late replica](late-replicas.md): a user epoch and the short passes after it end without it | Its input is retained already, and it catches up during the next item epoch. Before, any new member made every pass wait for all replicas |
+| An item epoch ends without a joiner, once its worker holds the finished columns of its segment and no earlier pass is uncommitted | The worker keeps them, a small part of the rows, until the snapshot arrives. The joiner is then late in the next user epoch |
 | The step that starts the commit removes the joiners | The commit's copies leave from two replicas for many workers, and a snapshot has one link. A joiner that has missed a committed pass could not catch up |
 | In a job with visits, the workers that take a fourth replica are not neighbours | The nearest ones were the three replicas of one segment, which then delayed every user epoch by a third |
+| Such a fourth replica stays if a worker returns or is added, unless the move improves the spread. That worker takes the next repair | Moving it back was a second round of joins, and it aborted those in progress |
 
-**What still waits** is the end of an item epoch, or of a pass in the ring. A new replica computes no faster than the others, so it can only gain on them while they wait or run visits without it.
-A join that starts in a user epoch costs J minus one item epoch, one that starts in an item epoch J minus the rest of it, and one in the last epoch nothing but the commit's copies. In the ring it costs up to J.
+**What still waits** is the end of the next item epoch, or of a pass in the ring. A new replica computes no faster than the others, so it can only gain on them while they wait or run visits without it.
+A join that starts in a user epoch costs J minus one item epoch, one that starts in an item epoch less by the rest of that, and one in the last epoch nothing but the commit's copies. In the ring it costs up to J.
 
 | Option | Why not |
 |---|---|
 | No barrier waits, and the input of several epochs is retained | At the target the joiner would catch up only after the night, so the failure would again count until the commit |
-| Snapshots start only in user epochs | Calculated: the same mean wait without a spare, and a later end of the repair |
+| Snapshots start only in user epochs | It ends the repair later, and an item epoch that ends early saves more |
 | Stripes join one at a time, and follow the passes from then on | It would end the wait and the copy of the rows, but the engine has no partial segments |
 
 ## Slow hosts

@@ -11,7 +11,7 @@ finished it. A **late** replica runs the passes that it has missed from its work
 | Rule | Purpose |
 |---|---|
 | The end of a pass stores its digests and ledger in `RunState.uncommitted_passes`. The ledger and `epochs_committed` are written when all replicas have reproduced them | P3. A faulty replica is found even if it and the leader are lost before the comparison |
-| An item epoch, a pass in the ring and a checkpoint's pass wait for all replicas at their end. The last two, a second user epoch, a suspension and the commit also do so at their start | The lag is at most one user epoch and the short passes around it. No row reaches a disk for good before it is compared |
+| An item epoch, a pass in the ring and a checkpoint's pass wait for all replicas at their end, [except some joiners](late-repairs.md#repairs-start-at-once). The last two, a second user epoch, a suspension and the commit also do so at their start | The lag is at most one user epoch and the short passes around it. No row reaches a disk for good before it is compared |
 | A replica retains its packed columns until their user epoch commits, and a snapshot includes them | P4. A late replica's input keeps three copies, so two failures repeat nothing that it would not have computed anyway |
 | A pass ends early only if every active member holds its definition. An owner sends no snapshot before it has finished the passes that were uncommitted when the generation began | A leader needs to send only the newest definition, also to [a joiner](late-repairs.md#repairs-start-at-once) |
 | The coordinator broadcasts the late workers. A segment's **reporter** is its first member that is not late: it sends the ledger, ranks, and sums the statistics of the relay tree | A late owner delays nothing. No result depends on the list |

@@ -34,6 +34,8 @@ void CountPaths(const RunState& previous, const RunState& state, const LagTrace&
         })) {
       record.CountPath("pass ends before a join");
     }
+    if (trace.passes.at(previous.next_pass()).solved_side == Side::kItems)
+      record.CountPath("item epoch ends before a join");
     if (state.uncommitted_passes_size() > 2) record.CountPath("replica is three passes late");
   }
   if (state.placement().generation() > previous.placement().generation())
@@ -63,7 +65,7 @@ void CheckEndedPasses(const RunState& previous, const RunState& state, const Lag
   }
   for (uint32_t pass = first_pass; pass < state.next_pass(); ++pass) {
     const PassSpec& spec = trace.passes.at(pass);
-    record.Require(!spec.rotates && spec.solved_side != Side::kItems,
+    record.Require(!spec.rotates && (spec.solved_side != Side::kItems || pass == first_pass),
                    "P4: pass {} ends early, although no replica retains its input", pass);
     record.Require(!spec.solved_side || !FindUncommittedUserEpoch(state, pass, trace),
                    "P4: the user epoch of pass {} follows an uncommitted one", pass);

@@ -25,10 +25,11 @@ void UseSlowRepairs(Scenario& scenario) {
   scenario.jobs.front().request.options.grid_size = 18;
 }
 
-bool HasJoiner(const Script& script) {
-  return std::ranges::any_of(script.history.state.placement().segments(), [](const auto& segment) {
-    return std::ranges::count(segment.members(), Member::JOINING, &Member::stage) > 0;
-  });
+size_t CountJoiners(const Script& script) {
+  size_t count = 0;
+  for (const auto& segment : script.history.state.placement().segments())
+    count += std::ranges::count(segment.members(), Member::JOINING, &Member::stage);
+  return count;
 }
 
 // Delays the training messages for which `is_held` returns true.
@@ -56,15 +57,16 @@ void TrainPlays(Scenario& scenario) {
   request.options.validation_fraction = 0;
 }
 
-// Crashes a worker in the user epoch that follows `epoch_count` epochs. On return its replicas are
+// Crashes a worker in the epoch that follows `epoch_count` epochs. On return its replicas are
 // joining in that epoch, and their snapshots are held.
-void StartJoinInUserEpoch(Script& script, uint32_t epoch_count) {
-  script.WaitForEpoch(epoch_count);
+void StartJoinAfterEpoch(Script& script, uint32_t epoch_count) {
+  script.WaitUntil([&] { return CountEndedEpochs(script.history.state) == epoch_count; },
+                   "the epoch");
   HoldMessages(script, [](const auto& message) {
-    return message.has_column_reply() || message.has_snapshot();
+    return message.has_column_reply() || message.has_visits() || message.has_snapshot();
   });
   script.faults.CrashFor(script.ListMembers(4).front(), 200s);
-  script.WaitUntil([&] { return HasJoiner(script); }, "a join");
+  script.WaitUntil([&] { return CountJoiners(script) == 3; }, "the joins");
   ASSERT_EQ(CountEndedEpochs(script.history.state), epoch_count);
   HoldMessages(script, [](const auto& message) { return message.has_snapshot(); });
 }
@@ -89,7 +91,7 @@ TEST(RepairCost, TwoCrashesLongAfterAnEarlierOneRepeatNoEpoch) {
 TEST(RepairCost, AUserEpochAndTheVisitsAfterItDoNotWaitForAJoin) {
   ExpectScriptToPass(
       [](Script& script) {
-        StartJoinInUserEpoch(script, 2);
+        StartJoinAfterEpoch(script, 2);
         uint64_t last_visit_count = 0;
         auto on_visit = script.cluster.on_visit;
         script.cluster.on_visit = [&](const std::string& name, const VisitEvent& event) {
@@ -98,7 +100,7 @@ TEST(RepairCost, AUserEpochAndTheVisitsAfterItDoNotWaitForAJoin) {
         };
         script.WaitUntil([&] { return last_visit_count >= 24; }, "the last visit of each column");
         script.cluster.on_visit = std::move(on_visit);
-        EXPECT_TRUE(HasJoiner(script));
+        EXPECT_EQ(CountJoiners(script), 3);
         script.cluster.links.is_packet_held = {};
         script.WaitForEpoch(4);
         script.WaitUntil([&] { return script.ListFewestReplicas().size() == 3; }, "the repair");
@@ -107,10 +109,32 @@ TEST(RepairCost, AUserEpochAndTheVisitsAfterItDoNotWaitForAJoin) {
       TrainPlays);
 }
 
+// The second and third failure leave only the joiner, which has caught up from retained input.
+TEST(RepairCost, AnItemEpochAndTheUserEpochAfterItDoNotWaitForAJoin) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        // An item epoch ends early only if the user epoch before it has committed.
+        script.WaitForEpoch(1);
+        StartJoinAfterEpoch(script, 1);
+        script.WaitUntil([&] { return CountEndedEpochs(script.history.state) == 3; }, "two epochs");
+        EXPECT_EQ(CountJoiners(script), 3);
+        script.cluster.links.is_packet_held = {};
+        script.WaitUntil([&] { return script.ListFewestReplicas().size() == 3; }, "the repair");
+        const auto members = script.history.state.placement().segments(4).members();
+        for (const Member& member : members) {
+          if (member.since_generation() <= 2)
+            script.faults.CrashFor(GetNode(script.history.state.placement(), member.node()).name(),
+                                   5s);
+        }
+        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
+      },
+      TrainPlays);
+}
+
 TEST(RepairCost, TheCommitDoesNotWaitForAJoinAndItsVersionHasThreeCopies) {
   ExpectScriptToPass(
       [](Script& script) {
-        StartJoinInUserEpoch(script, 4);
+        StartJoinAfterEpoch(script, 4);
         const Json status = script.WaitForJob();
         EXPECT_EQ(status.at("state"), "committed");
         EXPECT_EQ(status.at("attempt"), 1);

@@ -202,7 +202,7 @@ PlacementPlan AttemptController::PlanNextPlacement(const RunState& state,
            },
        .has_memory_for = [&](size_t load) { return load <= std::ranges::max(capacities); },
        .capacities = capacities,
-       .separates_overloaded_nodes = HasVisits(spec_, placement)});
+       .tolerates_late_replicas = HasVisits(spec_, placement)});
 }
 
 // A member that fails, even during its copy, is a failure like one during training, so the first

@@ -86,6 +86,7 @@ bool PassSequencer::RecordStatus(const std::string& worker, const proto::job::Wo
   ForgetWorker(worker);  // If it has dropped the run, it no longer holds the pass that it reported.
   if (!status.has_pass()) return false;
   worker_passes_[worker] = status.pass();
+  if (status.has_final_columns()) final_column_generations_[worker] = status.generation();
   if (status.pass() < newest_worker_pass_) return false;
   newest_worker_pass_ = status.pass();
   newest_worker_ = worker;
@@ -94,6 +95,7 @@ bool PassSequencer::RecordStatus(const std::string& worker, const proto::job::Wo
 
 void PassSequencer::ForgetWorker(const std::string& worker) {
   worker_passes_.erase(worker);
+  final_column_generations_.erase(worker);
   if (worker == newest_worker_) newest_worker_pass_.reset();
 }
 
@@ -195,12 +197,33 @@ bool PassSequencer::MayEndEarly(const RunState& state, const LagPermission& perm
          !RunsInRing(pass_->spec) && pass_->spec.solved_side != Side::kItems;
 }
 
+// A joiner's worker keeps the finished columns until the snapshot arrives. No earlier pass may be
+// uncommitted, so that is at most one epoch's.
+bool PassSequencer::MayEndItemEpochEarly(const RunState& state,
+                                         const LagPermission& permission) const {
+  const Placement& placement = state.placement();
+  if (!permission.may_end_early || !HasVisits(spec_, placement) ||
+      pass_->spec.solved_side != Side::kItems || !state.uncommitted_passes().empty()) {
+    return false;
+  }
+  const std::optional<Placement> in_sync = RemoveJoiners(placement);
+  const auto has_final_columns = [&](uint32_t node) {
+    const std::string& name = GetNode(placement, node).name();
+    const auto entry = final_column_generations_.find(name);
+    return entry != final_column_generations_.end() && entry->second == placement.generation() &&
+           worker_passes_.at(name) == pass_->spec.index;
+  };
+  return in_sync && barrier_.ListLateNodes(*in_sync, pass_->spec.index).empty() &&
+         std::ranges::all_of(barrier_.ListLateNodes(placement, pass_->spec.index),
+                             has_final_columns);
+}
+
 // Replicas retain the packed columns of only one user epoch. A leader sends only its newest pass,
 // so every worker must have received the current one.
 bool PassSequencer::MayStartEarly(const RunState& state, const LagPermission& permission,
                                   const PassSpec& next) const {
   const bool follows_user_epoch =
-      pass_->spec.solved_side || CountEndedEpochs(state) > state.epochs_committed();
+      pass_->spec.solved_side == Side::kUsers || CountEndedEpochs(state) > state.epochs_committed();
   const auto holds_pass = [&](uint32_t node) {
     const auto entry = worker_passes_.find(GetNode(state.placement(), node).name());
     return entry != worker_passes_.end() && entry->second >= pass_->spec.index;
@@ -217,7 +240,8 @@ BarrierStep PassSequencer::EndPass(const RunState& state, const LagPermission& p
   const Placement& placement = state.placement();
   const bool is_early =
       !state.uncommitted_passes().empty() || !barrier_.ListLateNodes(placement, spec.index).empty();
-  if (is_early && !MayEndEarly(state, permission)) return {};
+  if (is_early && !MayEndEarly(state, permission) && !MayEndItemEpochEarly(state, permission))
+    return {};
   std::optional<PassOutcome> outcome = barrier_.GetOutcome(placement, spec.index);
   if (!outcome) return {};
   proto::run::EpochRecord& record = outcome->record;

@@ -3,8 +3,8 @@
 //
 // A pass ends when the next one is released, and commits once every active replica has reported the
 // same digests. Both normally happen at once. But in a job with visits a user epoch, or a pass
-// without blocks, may end early, with one replica of each segment
-// (journal/design/late-replicas.md).
+// without blocks, may end early, with one replica of each segment, and an item epoch once the late
+// ones' workers hold its columns (journal/design/late-replicas.md).
 #pragma once
 
 #include <cstdint>
@@ -100,6 +100,7 @@ class PassSequencer {
                       int64_t unix_ms) const;
   BarrierStep EndTrainingWithoutJoiners(const RunState& state, int64_t unix_ms) const;
   bool MayEndEarly(const RunState& state, const LagPermission& permission) const;
+  bool MayEndItemEpochEarly(const RunState& state, const LagPermission& permission) const;
   bool MayStartEarly(const RunState& state, const LagPermission& permission,
                      const PassSpec& next) const;
   // Returns the nodes that may not have finished the passes before the current one.
@@ -117,6 +118,8 @@ class PassSequencer {
   // The generation in which lag_ was set to the nodes that had not finished the current pass.
   std::optional<uint64_t> reporters_generation_;
   std::map<std::string, uint32_t> worker_passes_;  // The newest that each holds.
+  // The generation of each whose status has_final_columns of that pass.
+  std::map<std::string, uint64_t> final_column_generations_;
   std::optional<uint32_t> newest_worker_pass_;
   std::string newest_worker_;  // It holds newest_worker_pass_.
   TimePoint requested_at_;

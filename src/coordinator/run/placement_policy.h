@@ -38,7 +38,7 @@ struct PlacementInput {
   std::span<const uint64_t> capacities;
   // Set if a pass may end without a late replica. An overloaded node then delays nothing, unless
   // the other replicas of its segments are overloaded too.
-  bool separates_overloaded_nodes = false;
+  bool tolerates_late_replicas = false;
 };
 
 struct PlacementPlan {

@@ -1,6 +1,7 @@
 #include "coordinator/run/replica_targets.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -10,6 +11,8 @@
 
 namespace dsgd {
 namespace {
+
+using NodesBySegment = std::map<size_t, std::vector<uint32_t>>;
 
 class TargetPlanner {
  public:
@@ -24,10 +27,15 @@ class TargetPlanner {
     }
   }
 
-  std::vector<std::vector<uint32_t>> Plan() {
+  std::vector<std::vector<uint32_t>> Plan(const NodesBySegment& fixed_targets = {}) {
     if (!ComputeLimits()) return targets_;
-    for (size_t segment = 0; segment < targets_.size(); ++segment) AddPredecessors(segment);
+    for (size_t segment = 0; segment < targets_.size(); ++segment) {
+      if (!fixed_targets.contains(segment)) AddPredecessors(segment);
+    }
     PreferRunStarts();
+    for (const auto& [segment, nodes] : fixed_targets) {
+      for (const uint32_t node : nodes) AddTarget(segment, node);
+    }
     // The nodes of small domains may have room only for the segments that need them.
     for (size_t segment = 0; segment < targets_.size(); ++segment) {
       while (LacksSecondDomain(segment) && AddBestNode(segment)) continue;
@@ -36,6 +44,28 @@ class TargetPlanner {
       while (targets_[segment].size() < target_count_ && AddBestNode(segment)) continue;
     }
     return targets_;
+  }
+
+  // Returns the active members of each segment for which `targets` would improve only the load.
+  NodesBySegment ListMembersToKeep(const std::vector<std::vector<uint32_t>>& targets) const {
+    const auto measure_spread = [this](const std::vector<uint32_t>& nodes) {
+      return MeasureCopySpread(nodes, std::bind_front(&TargetPlanner::GetLocation, this));
+    };
+    const auto may_stay = [this](uint32_t node) {
+      return IsHealthy(node) &&
+             held_loads_[node] <= std::min<uint64_t>(input_.replica_count + 1, GetCapacity(node));
+    };
+    NodesBySegment kept;
+    for (size_t segment = 0; segment < targets.size(); ++segment) {
+      auto active = ListActiveNodes(input_.current, segment);
+      const std::vector nodes(active.begin(), active.end());
+      if (nodes.size() == input_.replica_count && std::ranges::all_of(nodes, may_stay) &&
+          measure_spread(nodes).IsAtLeast(measure_spread(targets[segment]))) {
+        kept[segment] =
+            std::ranges::is_permutation(nodes, targets[segment]) ? targets[segment] : nodes;
+      }
+    }
+    return kept;
   }
 
  private:
@@ -52,10 +82,10 @@ class TargetPlanner {
     return input_.capacities.empty() ? segment_count
                                      : std::min(segment_count, input_.capacities[node]);
   }
+  CopyLocation GetLocation(uint32_t node) const { return {GetDomainId(node), hosts_[node] + 1}; }
   CopyOverlap GetOverlap(size_t segment, uint32_t node) const {
-    return GetCopyOverlap(targets_[segment], node, [this](uint32_t holder) {
-      return CopyLocation{GetDomainId(holder), hosts_[holder] + 1};
-    });
+    return GetCopyOverlap(targets_[segment], node,
+                          std::bind_front(&TargetPlanner::GetLocation, this));
   }
 
   // Returns false if there is nothing to plan.
@@ -118,7 +148,7 @@ class TargetPlanner {
 
   // Whether GetPredecessor(segment, distance) shares a segment of the ring with an overloaded node.
   bool HasOverloadedNeighbour(size_t segment, size_t distance) const {
-    if (!input_.separates_overloaded_nodes) return false;
+    if (!input_.tolerates_late_replicas) return false;
     const size_t size = input_.ring.size();
     for (size_t offset = 1; offset < std::min(target_count_, size); ++offset) {
       for (const size_t other : {distance + offset, distance + size - offset}) {
@@ -142,10 +172,12 @@ class TargetPlanner {
       const bool is_preferred =
           !has_shared_hosts_ || (overlap < CopyOverlap::kHost && load <= max_separate_load_);
       if (!is_preferred && load > GetReservedLoad() && !input_.has_memory_for(load)) continue;
+      const bool allows_even_load =
+          is_preferred && (even_load_ <= target_count_ || !input_.tolerates_late_replicas);
+      const size_t min_load = allows_even_load ? even_load_ : target_count_;
       const std::tuple rank(needs_new_domain && overlap != CopyOverlap::kNone, !is_preferred,
-                            std::max(load, is_preferred ? even_load_ : target_count_), overlap,
-                            !is_predecessor, !is_member, HasOverloadedNeighbour(segment, distance),
-                            distance);
+                            std::max(load, min_load), overlap, !is_predecessor, !is_member,
+                            HasOverloadedNeighbour(segment, distance), distance);
       if (!best || rank < *best) best = rank;
     }
     if (best) AddTarget(segment, GetPredecessor(segment, std::get<7>(*best)));
@@ -182,7 +214,10 @@ class TargetPlanner {
 }  // namespace
 
 std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input) {
-  return TargetPlanner(input).Plan();
+  auto targets = TargetPlanner(input).Plan();
+  if (!input.tolerates_late_replicas) return targets;
+  TargetPlanner planner(input);
+  return planner.Plan(planner.ListMembersToKeep(targets));
 }
 
 }  // namespace dsgd

@@ -17,7 +17,9 @@ namespace dsgd {
 // 4. The load is even, so it stays within GetReservedReplicaCount during two repairs.
 // 5. Its replicas are in different failure domains.
 // 6. Current members stay.
-// 7. With separates_overloaded_nodes, no two overloaded nodes are neighbours in the ring.
+//
+// With tolerates_late_replicas, overloaded nodes are not neighbours in the ring, and one replica
+// too many on a node moves only to improve the spread, since a join would cost more.
 std::vector<std::vector<uint32_t>> ComputeTargets(const PlacementInput& input);
 
 }  // namespace dsgd

@@ -18,9 +18,9 @@ constexpr Duration kBypassTimeout = 150ms;
 // The ledgers of an epoch must fit into one value of etcd, at up to 2 bytes for most numbers.
 constexpr size_t kMaxLedgerValueCount = 3'000'000;
 
-// Gives the replica the column whose `parts` have all visited every stripe.
-void ReturnColumn(const Grid& grid, uint32_t column, std::span<const PartState* const> parts,
-                  Replica& replica) {
+// Joins the `parts` of a column, which have all visited every stripe.
+FinalColumn AssembleColumn(const Grid& grid, uint32_t column,
+                           std::span<const PartState* const> parts) {
   proto::job::StripeEntry entry;
   ColumnLedger ledger;
   std::vector<Buffer> packed;
@@ -38,8 +38,21 @@ void ReturnColumn(const Grid& grid, uint32_t column, std::span<const PartState* 
   const std::vector<int32_t> values = EncodeColumnLedger(grid, column, ledger);
   if (values.size() <= kMaxLedgerValueCount / grid.size)
     entry.mutable_visits()->Assign(values.begin(), values.end());
-  replica.ReturnColumn(column - grid.GetFirstStripe(grid.GetSegment(column)),
-                       ConcatenateBuffers(packed), entry);
+  return {column, ConcatenateBuffers(packed), std::move(entry)};
+}
+
+uint32_t GetStripeIndex(const LentSegment& lent, uint32_t column) {
+  return column - lent.data->grid.GetFirstStripe(lent.data->segment);
+}
+
+bool IsAwaitedColumn(const LentSegment& lent, uint32_t column) {
+  const uint32_t index = GetStripeIndex(lent, column);
+  return index < lent.stripes.size() && !lent.stripes[index].is_solved;
+}
+
+void ReturnColumn(FinalColumn column, Replica& replica) {
+  replica.ReturnColumn(GetStripeIndex(*replica.GetLentSegment(), column.column),
+                       std::move(column.packed), column.entry);
 }
 
 }  // namespace
@@ -83,7 +96,8 @@ void VisitRunner::Poll(const std::shared_ptr<const Placement>& placement, const 
   if (placement != placement_) FollowPlacement(placement);
   const PassOrder* order = passes.GetNewestPass();
   const std::optional<uint32_t> pass = order ? std::optional(order->spec.index) : std::nullopt;
-  if (epoch_ && epoch_->pass != pass) epoch_.reset();
+  if (epoch_ && epoch_->pass != pass) EndEpoch(replicas);
+  ReturnRetainedColumns(passes.GetLag(), replicas);
   std::erase_if(snapshot_states_, [&](const FinalState& state) { return state.pass != pass; });
   if (!epoch_ && order && order->spec.solved_side == Side::kItems && data != nullptr &&
       GetAuditFraction(context_, data->grid) && !active_segments_.empty()) {
@@ -230,12 +244,48 @@ void VisitRunner::ReturnColumns(Replica& replica) {
   if (std::exchange(previous_lent, lent).lock() != lent) offered_count = 0;
   for (; offered_count < epoch_->final_columns.size(); ++offered_count) {
     const uint32_t column = epoch_->final_columns[offered_count];
-    const uint32_t index = column - epoch_->grid.GetFirstStripe(segment);
-    if (index >= lent->stripes.size() || lent->stripes[index].is_solved) continue;
-    std::vector<const PartState*> parts;
-    for (ColumnPart part{column, 0, epoch_->part_count}; part.index < part.count; ++part.index)
-      parts.push_back(&epoch_->protocol->GetState(part.GetId()));
-    ReturnColumn(epoch_->grid, column, parts, replica);
+    if (IsAwaitedColumn(*lent, column)) ReturnColumn(GetFinalColumn(column), replica);
+  }
+}
+
+FinalColumn VisitRunner::GetFinalColumn(uint32_t column) const {
+  std::vector<const PartState*> parts;
+  for (ColumnPart part{column, 0, epoch_->part_count}; part.index < part.count; ++part.index)
+    parts.push_back(&epoch_->protocol->GetState(part.GetId()));
+  return AssembleColumn(epoch_->grid, column, parts);
+}
+
+void VisitRunner::EndEpoch(std::span<Replica* const> replicas) {
+  retained_pass_ = epoch_->pass;
+  retained_columns_.clear();
+  for (const uint32_t segment : active_segments_) {
+    const auto replica = std::ranges::find(replicas, segment, &Replica::GetSegment);
+    if (replica != replicas.end()) {
+      const std::shared_ptr<const LentSegment>& lent = (*replica)->GetLentSegment();
+      if ((*replica)->GetRing().GetPass() > epoch_->pass) continue;
+      if (lent && lent->pass_index == epoch_->pass) {
+        ReturnColumns(**replica);
+        continue;
+      }
+    }
+    for (const uint32_t column : epoch_->final_columns) {
+      if (epoch_->grid.GetSegment(column) == segment)
+        retained_columns_[segment].push_back(GetFinalColumn(column));
+    }
+  }
+  epoch_.reset();
+}
+
+void VisitRunner::ReturnRetainedColumns(const PassLag& lag, std::span<Replica* const> replicas) {
+  if (retained_pass_ < lag.first_uncommitted_pass()) retained_columns_.clear();
+  for (Replica* replica : replicas) {
+    const std::shared_ptr<const LentSegment>& lent = replica->GetLentSegment();
+    if (!lent || lent->pass_index != retained_pass_) continue;
+    const auto columns = retained_columns_.extract(replica->GetSegment());
+    if (!columns) continue;
+    for (FinalColumn& column : columns.mapped()) {
+      if (IsAwaitedColumn(*lent, column.column)) ReturnColumn(std::move(column), *replica);
+    }
   }
 }
 
@@ -297,6 +347,8 @@ void VisitRunner::DescribeStatus(proto::job::WorkerStatus& status) const {
   }
   if (status.pass() == epoch_->pass) {
     status.set_finished_sub_epochs(final_count * grid.size / part_count);
+    status.set_has_final_columns(final_count == part_count &&
+                                 status.generation() == placement_->generation());
   }
 }
 

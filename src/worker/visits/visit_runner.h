@@ -18,6 +18,13 @@
 
 namespace dsgd {
 
+// A column after its last visit.
+struct FinalColumn {
+  uint32_t column = 0;
+  Buffer packed;
+  proto::job::StripeEntry entry;  // As for Replica::ReturnColumn.
+};
+
 // The methods that receive input only record it; Poll acts on it.
 class VisitRunner {
  public:
@@ -74,6 +81,9 @@ class VisitRunner {
   void DeliverMessages(std::optional<uint32_t> pass);
   void StartVisit(Visit visit, const LentSegments& segments);
   void ReturnColumns(Replica& replica);
+  FinalColumn GetFinalColumn(uint32_t column) const;
+  void EndEpoch(std::span<Replica* const> replicas);
+  void ReturnRetainedColumns(const PassLag& lag, std::span<Replica* const> replicas);
   void SendMessages();
   void WatchStalledPeers();
   void Trace(VisitEvent event) const;
@@ -85,6 +95,9 @@ class VisitRunner {
   std::vector<uint32_t> in_sync_segments_;
   std::vector<uint32_t> active_segments_;
   std::unique_ptr<Epoch> epoch_;
+  // By segment: the columns of an epoch that ended before the segment's replica had finished it.
+  std::map<uint32_t, std::vector<FinalColumn>> retained_columns_;
+  uint32_t retained_pass_ = 0;
   std::vector<PeerBatch> inbox_;
   std::vector<FinalState> snapshot_states_;  // Until the next generation.
   proto::visit::ColumnInventory cut_;        // The newest.

@@ -41,7 +41,8 @@ struct Ring {
                                 return member.stage() == Member::COPYING ? ReplicaContent::kRatings
                                                                          : ReplicaContent::kRows;
                               },
-                          .capacities = capacities});
+                          .capacities = capacities,
+                          .tolerates_late_replicas = tolerates_late_replicas});
   }
 
   void Converge() {
@@ -79,6 +80,7 @@ struct Ring {
   std::vector<uint32_t> nodes;
   std::vector<NodeHealth> health;
   std::vector<uint64_t> capacities;
+  bool tolerates_late_replicas = false;
   Placement placement;
 };
 
@@ -237,6 +239,36 @@ TEST(PlacementPolicy, FeedersAreLocalOrAnyReplica) {
   EXPECT_EQ(ListFeeders(ring.placement, 3, 3), Nodes{3});
   EXPECT_EQ(ListFeeders(ring.placement, 5, 3), Nodes{3});
   EXPECT_EQ(ListFeeders(ring.placement, 1, 3), (Nodes{1, 0, 6}));
+}
+
+TEST(PlacementPolicy, WithLateReplicasNoSegmentIsOnTwoOverloadedNodes) {
+  Ring ring(16, 16);
+  ring.tolerates_late_replicas = true;
+  ring.health[8] = NodeHealth::kGone;
+  ring.Converge();
+  std::vector<uint32_t> loads(16);
+  for (uint32_t segment = 0; segment < 16; ++segment) {
+    for (const uint32_t node : ring.ListInSyncNodes(segment)) ++loads[node];
+  }
+  EXPECT_EQ(std::ranges::count(loads, 4), 3);
+  for (uint32_t segment = 0; segment < 16; ++segment) {
+    const auto is_overloaded = [&](uint32_t node) { return loads[node] > 3; };
+    EXPECT_LE(std::ranges::count_if(ring.ListInSyncNodes(segment), is_overloaded), 1) << segment;
+  }
+}
+
+TEST(PlacementPolicy, WithLateReplicasANodeThatReturnsAfterTheRepairServesTheNextOne) {
+  Ring ring(16, 16);
+  ring.tolerates_late_replicas = true;
+  ring.health[8] = NodeHealth::kGone;
+  ring.Converge();
+  ring.health[8] = NodeHealth::kHealthy;
+  EXPECT_FALSE(ring.Plan().is_changed);
+  ring.health[13] = NodeHealth::kGone;
+  ring.Converge();
+  EXPECT_EQ(ring.GetMaxLoad(), 4);
+  for (const uint32_t segment : {13, 14, 15})
+    EXPECT_THAT(ring.ListInSyncNodes(segment), testing::Contains(8));
 }
 
 }  // namespace
