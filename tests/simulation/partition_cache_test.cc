@@ -1,7 +1,9 @@
 // Nights keep their cached days through the loss of a worker or a disk.
 #include <gmock/gmock.h>
 
+#include <memory>
 #include <string>
+#include <utility>
 
 #include "base/proto.h"
 #include "simulation/job_sequence_test.h"
@@ -9,6 +11,25 @@
 
 namespace dsgd {
 namespace {
+
+// Its first read finds the process at its memory limit.
+class MemoryErrorSource final : public InputSource {
+ public:
+  explicit MemoryErrorSource(std::shared_ptr<const InputSource> source)
+      : source_(std::move(source)) {}
+
+  InputListing ListSplits() const override { return source_->ListSplits(); }
+  SplitSummary ReadSplit(const InputSplit& split,
+                         const std::function<void(const RatingBatch&)>& consume) const override {
+    if (!std::exchange(has_failed_, true))
+      throw Error(ErrorCode::kResourceExhausted, "not enough memory");
+    return source_->ReadSplit(split, consume);
+  }
+
+ private:
+  const std::shared_ptr<const InputSource> source_;
+  mutable bool has_failed_ = false;
+};
 
 class CachedNightTest : public JobSequenceTest {
  protected:
@@ -20,6 +41,8 @@ class CachedNightTest : public JobSequenceTest {
                     day_count, first_day);
     scenario.inputs[input] =
         OpenInputSource({.inputs = {log}, .time_column = "day"}, Objective::kPlays, {});
+    if (has_memory_error)
+      scenario.inputs[input] = std::make_shared<MemoryErrorSource>(scenario.inputs[input]);
     JobRequest request = CreateRequest(input);
     request.model = model;
     request.input.time_column = "day";
@@ -52,6 +75,7 @@ class CachedNightTest : public JobSequenceTest {
   }
 
   bool keeps_one_version = false;
+  bool has_memory_error = false;
   Json status;
 };
 
@@ -146,6 +170,19 @@ TEST_F(CachedNightTest, ASnapshotThatVanishesAfterItsOfferIsReplacedWithinTheAtt
   EXPECT_EQ(FinishNight(SubmitNight(2)), 4);
   EXPECT_TRUE(has_vanished);
   EXPECT_EQ(status.at("attempt"), 1);
+}
+
+// Slot 0 assigns the splits, so it reads first.
+TEST_F(CachedNightTest, ASlotThatLacksMemoryBesideALaterSlotCostsNoCachedDay) {
+  StartCluster(2);
+  FinishNight(SubmitNight(1));
+  has_memory_error = true;
+  cluster->links.blocked.emplace("worker-1", "worker-0");
+  const std::string job_id = SubmitNight(2);
+  simulator.RunFor(200ms);
+  CrashNode("worker-1");
+  EXPECT_EQ(FinishNight(job_id), 4);
+  EXPECT_EQ(status.at("attempt"), 2);
 }
 
 TEST_F(CachedNightTest, NoCopyIsMadeDuringAJobOrOutlivesItsVersion) {

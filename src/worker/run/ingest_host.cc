@@ -240,6 +240,7 @@ void IngestHost::ListSnapshots(uint32_t index,
 }
 
 // A slot whose snapshot is unreadable ends, so the coordinator starts it again as a replacement.
+// Beside another slot, the cause may be the memory.
 void IngestHost::LoadSnapshot(uint32_t index, const std::string& name, uint64_t byte_count,
                               const SegmentStore::BufferCallback& on_loaded) {
   Slot& slot = slots_.at(index);
@@ -248,6 +249,7 @@ void IngestHost::LoadSnapshot(uint32_t index, const std::string& name, uint64_t 
       name, slot.scope.Bind([=, this, &slot](std::vector<Buffer> buffers) {
         slot.is_loading_snapshot = false;
         if (buffers.empty()) {
+          if (AbandonSharedSlots()) return;
           unreadable_snapshots_.insert(name);
           slots_.erase(index);
           return context_.on_state_changed();

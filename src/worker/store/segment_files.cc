@@ -10,6 +10,7 @@
 #include "base/buffer_concatenation.h"
 #include "base/hash.h"
 #include "base/proto.h"
+#include "ingest/memory_guard.h"
 #include "storage/cache_evicting_disk.h"
 
 namespace dsgd {
@@ -124,6 +125,7 @@ std::vector<Buffer> ReadSegmentFiles(Disk& disk, const SegmentManifest& manifest
   std::vector<std::vector<Buffer>> parts(manifest.parts_size());
   RunParallelFor(executor, parts.size(), [&](size_t index) {
     const auto part_index = static_cast<int>(index);
+    if (manifest.has_snapshot() && part_index > 0) CheckProcessMemory();
     parts[index] = SplitBuffers(ReadSegmentPart(disk, manifest, part_index),
                                 manifest.parts(part_index).buffer_sizes());
   });

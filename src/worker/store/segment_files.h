@@ -35,6 +35,8 @@ Buffer EncodeSegmentManifest(const SegmentManifest& manifest);
 std::vector<SegmentManifest> ScanSegmentFiles(Disk& disk, const std::string& release);
 
 Buffer ReadSegmentPart(Disk& disk, const SegmentManifest& manifest, int part_index);
+// For a snapshot, which a worker may load beside another slot, it throws kResourceExhausted at the
+// memory limit of the process.
 std::vector<Buffer> ReadSegmentFiles(Disk& disk, const SegmentManifest& manifest,
                                      Executor& executor);
 void RemoveSegmentFiles(Disk& disk, const std::string& name);

@@ -209,7 +209,8 @@ void SegmentStore::LoadEntry(const std::string& name, bool is_first_part,
         loading_bytes_ -= byte_count;
         if (error) {
           spdlog::warn("cannot load the stored segment {}: {}", name, error->what());
-          if (IsCurrent(name, entry)) DropEntry(name);
+          if (IsCurrent(name, entry) && error->GetCode() != ErrorCode::kResourceExhausted)
+            DropEntry(name);
           Advance();
         }
         if (*pending) return std::exchange(*pending, {})(!error);

@@ -72,7 +72,7 @@ class SegmentStore {
   // newest. It drops the unwritten snapshots of other datasets than the first one's.
   using SnapshotListCallback = std::function<void(std::vector<ListedSnapshot>)>;
   void ListSnapshots(const SnapshotLabel& label, const SnapshotListCallback& on_listed);
-  // As LoadSegment. The argument is empty instead of null.
+  // As LoadSegment. The argument is empty instead of null, and also at the memory limit.
   using BufferCallback = std::function<void(std::vector<Buffer>)>;
   void LoadSnapshot(const std::string& name, const BufferCallback& on_loaded);
 

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/hash.h"
+#include "ingest/memory_guard.h"
 #include "support/simulation/subdirectory_disk.h"
 
 namespace dsgd {
@@ -410,6 +411,24 @@ TEST_F(SnapshotStoreTest, ACopyTakesTheSpaceOfItsDatasetsSegments) {
   simulator.RunFor(1min);
   EXPECT_EQ(LoadSnapshot(CreateLabel("music")), "Aa");
   EXPECT_FALSE(TryLoadSegment("a"));
+}
+
+TEST_F(SnapshotStoreTest, IsNeitherLoadedNorDeletedAtTheMemoryLimit) {
+  const Buffer part = Buffer::CopyFrom(std::string(4 << 20, 'a'));
+  process->store.StoreSnapshot("a", 0, CreateLabel("music"), {part, part});
+  simulator.RunFor(1s);
+  const auto count_loaded_buffers = [&] {
+    size_t count = SIZE_MAX;
+    process->store.LoadSnapshot("a-1000000", [&](const auto& buffers) { count = buffers.size(); });
+    simulator.RunFor(1s);
+    return count;
+  };
+  SetProcessMemoryLimit(1 << 30);
+  SetReservedTransferBytes(uint64_t{2} << 30);
+  EXPECT_EQ(count_loaded_buffers(), 0);
+  SetReservedTransferBytes(0);
+  SetProcessMemoryLimit(UINT64_MAX);
+  EXPECT_EQ(count_loaded_buffers(), 2);
 }
 
 TEST_F(SnapshotStoreTest, PrefetchesTheNewestOneOnceItsJobHasEnded) {
