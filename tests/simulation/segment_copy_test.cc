@@ -109,32 +109,59 @@ TEST_P(SegmentCopy, ARepairSurvivesACrashOfASource) {
       EnlargeSegments, kSeedCount);
 }
 
+// Returns how many copies of segments omit early blocks.
+size_t CountCopiesWithEarlyBlocks(const Script& script) {
+  const auto standbys = std::make_shared<std::set<std::pair<Address, uint32_t>>>();
+  SimulatedLinks::Observer& observer = script.cluster.links.on_send;
+  observer = [=, previous_observer = observer](const Address& sender, const Address& receiver,
+                                               Channel channel, Packet& packet) {
+    if (previous_observer) previous_observer(sender, receiver, channel, packet);
+    if (channel != Channel::kRepair) return;
+    const auto message = ParseProto<proto::job::PeerMessage>(packet.header);
+    if (message.has_ratings_request() && !message.omitted_buffers().empty())
+      standbys->emplace(sender, message.ratings_request());
+  };
+  // The placement then leaves the blocks time to arrive.
+  for (const std::string& name : script.cluster.meta_names)
+    script.cluster.links.send_delays[name] = 100ms;
+  script.WaitForEpoch(1);
+  script.cluster.links.send_delays.clear();
+  return standbys->size();
+}
+
+void EnlargeSegmentsWithShortTasks(Scenario& scenario) {
+  EnlargeSegments(scenario);
+  scenario.max_task_delay = 1ms;
+}
+
 TEST(EarlyBlocks, EveryStandbyOmitsThemFromItsCopy) {
   ExpectScriptToPass(
       [](Script& script) {
-        const auto standbys = std::make_shared<std::set<std::pair<Address, uint32_t>>>();
+        const size_t copy_count = CountCopiesWithEarlyBlocks(script);
+        EXPECT_EQ(copy_count, 2 * script.history.state.placement().segments_size());
+        ExpectCommitInFirstAttempt(script);
+      },
+      EnlargeSegmentsWithShortTasks, kSeedCount);
+}
+
+TEST(EarlyBlocks, AreAlsoSentAfterAWorkerHasRestartedDuringIngest) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        const auto has_sent = std::make_shared<bool>();
         SimulatedLinks::Observer& observer = script.cluster.links.on_send;
         observer = [=, previous_observer = observer](const Address& sender, const Address& receiver,
                                                      Channel channel, Packet& packet) {
           if (previous_observer) previous_observer(sender, receiver, channel, packet);
-          if (channel != Channel::kRepair) return;
-          const auto message = ParseProto<proto::job::PeerMessage>(packet.header);
-          if (message.has_ratings_request() && !message.omitted_buffers().empty())
-            standbys->emplace(sender, message.ratings_request());
+          *has_sent |= channel == Channel::kIngest && sender == "worker-1";
         };
-        // The placement then leaves the blocks time to arrive.
-        for (const std::string& name : script.cluster.meta_names)
-          script.cluster.links.send_delays[name] = 100ms;
-        script.WaitForEpoch(1);
-        script.cluster.links.send_delays.clear();
-        EXPECT_EQ(standbys->size(), 2 * script.history.state.placement().segments_size());
+        script.WaitUntil([&] { return *has_sent; }, "a packet of ingest");
+        script.faults.CrashFor("worker-1", 100ms);
+        const size_t copy_count = CountCopiesWithEarlyBlocks(script);
+        EXPECT_GE(copy_count, script.history.state.placement().segments_size());
+        EXPECT_TRUE(script.record.path_counts.contains("slot moved during ingest"));
         ExpectCommitInFirstAttempt(script);
       },
-      [](Scenario& scenario) {
-        EnlargeSegments(scenario);
-        scenario.max_task_delay = 1ms;
-      },
-      kSeedCount);
+      EnlargeSegmentsWithShortTasks, kSeedCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, SegmentCopy,

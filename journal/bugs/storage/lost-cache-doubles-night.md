@@ -46,7 +46,10 @@ On [64 machines](../../measurements/where-the-time-goes.md) a night with a lost 
 | The holder was the next worker, which has no replica of the slot's segment, so that segment was built there and then moved away | The holder is the preceding worker, its first standby. |
 | A silent worker was awaited twice: for half of its loss, and then for its return | The silence counts towards the second timeout |
 | A worker's first slot did not know that a second had joined it. At the memory limit it would have failed the job, or repeated the ingest without the cache | Either slot ends the attempt, and the next one divides the users evenly |
+| The memory guard did not cover the load of a snapshot, so a second slot could exceed the limit by its size | Each part is checked. The snapshot is kept for the next attempt |
+| After any move of a slot, no [blocks were sent early](../../design/segment-copies.md), since the parts of two hosts could have mixed | Their keys name the slot's generation. Only a worker with two slots gets none |
 
 `kMoveCost` rose from 0.6 to 1.2 nights of training, since training now takes about half as long and moving the caches does not.
 
-**Tests.** `SnapshotStoreTest.ACopyTakesTheSpaceOfItsDatasetsSegments`, `CachedNightTest.AStandbyOfTheSlotsSegmentHasTheCopy`, `CachedNightTest.SeveralPartsOfACopyAreUnderWayAtOnce` and `AttemptControllerTest.ALostSlotDoesNotWaitAgainForAWorkerThatWasSilent`.
+**Tests.** `SnapshotStoreTest.ACopyTakesTheSpaceOfItsDatasetsSegments`, `SnapshotStoreTest.IsNeitherLoadedNorDeletedAtTheMemoryLimit`, `EarlyBlocks.AreAlsoSentAfterAWorkerHasRestartedDuringIngest`,
+`CachedNightTest.ASlotThatLacksMemoryBesideALaterSlotCostsNoCachedDay`, `CachedNightTest.AStandbyOfTheSlotsSegmentHasTheCopy`, `CachedNightTest.SeveralPartsOfACopyAreUnderWayAtOnce` and `AttemptControllerTest.ALostSlotDoesNotWaitAgainForAWorkerThatWasSilent`.

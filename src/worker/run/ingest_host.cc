@@ -285,14 +285,18 @@ void IngestHost::SendEarlyBlocks(Slot& slot, const Grid& grid, uint32_t stripe,
                                  const Buffer& blocks) {
   const uint32_t segment = grid.GetSegment(stripe);
   const uint32_t replica_count = std::min(context_.definition.replica_count(), grid.segment_count);
-  if (replica_count < 2 || !placement_->slot_moves().empty()) return;
+  if (replica_count < 2) return;
   const auto get_standby = [&](uint32_t distance) {
     return (segment + grid.segment_count - distance) % grid.segment_count;
   };
   const auto [first, second] = std::minmax({get_standby(1), get_standby(replica_count - 1)});
   const bool is_in_first_half =
       2 * (stripe - grid.GetFirstStripe(segment)) < grid.GetStripeCount(segment);
-  slot.block_sender->SendBuffer(is_in_first_half ? first : second, stripe, blocks);
+  const uint32_t receiver = is_in_first_half ? first : second;
+  // A worker with two slots has no memory to spare.
+  if (std::ranges::count(hosts_, hosts_.at(receiver).node, &SlotHost::node) > 1) return;
+  // The slot's previous host may have sent some parts of this stripe.
+  slot.block_sender->SendBuffer(receiver, slot.since_generation << 32 | stripe, blocks);
 }
 
 std::map<uint32_t, uint64_t> IngestHost::FindEarlyKeys(uint32_t segment,
