@@ -424,6 +424,19 @@ TEST_F(RestorationTest, TheGateWaitsForADeadHolderOfTheTrainedPairs) {
   EXPECT_EQ(GetRegressionOutcome(id), "passed");
 }
 
+TEST_F(RestorationTest, RemovingADeadWorkerFailsNoJobThatAwaitsTrainedPairs) {
+  EraseTrainedPairs();
+  const std::string name = cluster_.cluster.worker_names.front();
+  cluster_.StopWorker(name);
+  const std::string id = SubmitJob("m", /*is_warm_start=*/true);
+  cluster_.simulator.RunFor(200s);
+  cluster_.Call([&](Coordinator& coordinator, const Coordinator::Reply& reply) {
+    coordinator.RemoveNode(name, reply);
+  });
+  WaitForCandidate(id);
+  EXPECT_EQ(GetRegressionOutcome(id), "failed");
+}
+
 TEST_F(RestorationTest, TheGateUsesTrainedPairsThatReturnSoon) {
   const auto images = EraseTrainedPairs();
   const std::string id = SubmitJob("m", /*is_warm_start=*/true);

@@ -207,6 +207,13 @@ AttemptStep OutagePolicy::AwaitShards(const RunState& state, TimePoint now) {
     return AttemptEnd{"a shard of the checkpoint has no readable copy"};
   }
   if (!lacks_warm_start_shard && !LacksPreviousShard()) return {};
+  // JobQueue ends this wait, and the job continues without the pairs.
+  if (!lacks_warm_start_shard && blobs_.AreReadable(spec_.gate.previous->shards) &&
+      blocked_time <= kDeadWorkerLifetime) {
+    return AttemptWait{
+        "a blob of the trained pairs that max_regression compares with has no readable copy; the "
+        "job waits for it longer while workers are dead, and then continues without the pairs"};
+  }
   const std::string reason =
       fmt::format("a shard of the {} has no readable copy",
                   lacks_warm_start_shard ? "warm start's version"
