@@ -165,6 +165,7 @@ class BlobDirectory::State {
       UpdatePlacement();
       index_.ContinueReviews();
     }
+    if (repair_.ReinstateRecoveredNodes()) UpdatePlacement();
     if (repair_.UpdateSpace()) {
       UpdatePlacement();
       index_.ContinueReviews();

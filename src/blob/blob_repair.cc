@@ -230,6 +230,7 @@ void BlobRepair::OrderDueVersionReplications() {
 bool BlobRepair::RecordCopy(const NodeRecord& node, const Digest& digest, BlobEntry& blob) {
   if (std::erase(blob.targets, &node) > 0) {
     orders_.CompleteReplication(node.identity.name, digest);
+    interrupted_nodes_.RecordCopy(node);
     return std::erase(stalled_nodes_, &node) > 0;
   }
   if (blob.HasJobReference() && blob.copies.size() < placement_.GetRule().copy_count)
@@ -254,6 +255,8 @@ bool BlobRepair::LacksSpace() const {
 
 void BlobRepair::UpdateNode(const NodeRecord& node) {
   if (!space_.ListFilledNodes().empty()) UpdateSpace();  // They may be needed now.
+  const bool has_orders = !orders_.ListReplications(node.identity.name).empty();
+  if (interrupted_nodes_.UpdateNode(node, has_orders, loop_.GetTime())) RecordStall(node, {});
   if (!node.IsEligible()) CancelReplicationsTo(node, {});
   if (!node.is_live) {
     orders_.RemoveNode(node.identity.name);
@@ -261,6 +264,13 @@ void BlobRepair::UpdateNode(const NodeRecord& node) {
   } else if (node.fault.empty()) {
     index_.AppendSweep(std::make_shared<DigestSet>(std::exchange(blobs_without_target_, {})));
   }
+}
+
+bool BlobRepair::ReinstateRecoveredNodes() {
+  size_t count = 0;
+  for (const NodeRecord* node : interrupted_nodes_.TakeRecoveredNodes(loop_.GetTime()))
+    count += std::erase(stalled_nodes_, node);
+  return count > 0;
 }
 
 void BlobRepair::RecordStall(const NodeRecord& node, const std::set<Digest>& advanced_digests) {

@@ -11,6 +11,7 @@
 #include "blob/blob_orders.h"
 #include "blob/blob_placement.h"
 #include "blob/blob_space.h"
+#include "blob/interrupted_nodes.h"
 
 namespace dsgd {
 
@@ -74,6 +75,8 @@ class BlobRepair {
   // A leading replication of `advanced_digests` continues beside its replacement, since the slow
   // side may be the holders.
   void RecordStall(const NodeRecord& node, const std::set<Digest>& advanced_digests);
+  // Returns whether a node that had been in a crash loop no longer counts as stalled.
+  bool ReinstateRecoveredNodes();
 
  private:
   bool IsWriting(const NodeRecord& node) const;
@@ -92,6 +95,7 @@ class BlobRepair {
   BlobOrders& orders_;
   BlobSpace space_{index_, orders_};
   BlobPlacement placement_;
+  InterruptedNodes interrupted_nodes_;
   // They have completed no replication since their last timeout, as when cut off from the holders.
   NodeList stalled_nodes_;
   // Without `stalled_nodes_`. A commit waits only for this, and the repair continues until

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <memory>
+#include <ranges>
 #include <utility>
 
 #include "simulation/job_sequence_test.h"
@@ -125,6 +126,28 @@ TEST_F(FaultyMachineTest, OtherWorkersLoadTheSegmentsOfOneThatCrashesWhileItLoad
   EXPECT_GT(crash_count, 0);
   EXPECT_LT(crash_count, 5);
   EXPECT_EQ(GetStatus(job_id).at("digest"), expected.at("digest"));
+}
+
+// The shards should be on both hosts whenever those have sessions.
+TEST_F(FaultyMachineTest, ACommitDoesNotWaitForCopiesOnAHostInACrashLoop) {
+  scenario.workers_per_host = 3;
+  scenario.max_disk_delay = 3s;
+  StartCluster(6);
+  simulator.RunFor(20s);
+  for (const Duration running_time : {150ms, 1500ms}) {
+    const std::string job_id = SubmitJob(CreateRequest());
+    for (const TimePoint end = simulator.GetTime() + 4min;
+         simulator.GetTime() < end && !HasEnded(job_id);) {
+      simulator.RunFor(running_time);
+      for (const std::string& name : cluster->worker_names | std::views::take(3)) {
+        CrashNode(name);
+        cluster->StartProcess(name);
+      }
+    }
+    EXPECT_EQ(GetStatus(job_id).at("state"), "committed");
+    simulator.RunFor(2min);
+    EXPECT_EQ(CallLeader(&Coordinator::DescribeCluster).at("under_replicated"), 0);
+  }
 }
 
 // No worker is left out, since most of them share the restarts.

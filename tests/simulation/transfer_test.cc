@@ -99,6 +99,26 @@ TEST_F(TransferTest, WorkersWithFullDisksPublish) {
   EXPECT_EQ(ReadVersion("s3://bucket/archive"), kVersionCount);
 }
 
+TEST_F(TransferTest, APublicationContinuesWithoutAWorkerThatCrashesAtEveryTask) {
+  size_t crash_count = 0;
+  cluster_.cluster.links.on_deliver = [&](const Address&, const Address& receiver, Channel channel,
+                                          Packet& packet) {
+    if (receiver != "worker-0" || channel != Channel::kFromCoordinator ||
+        packet.header.find("s3://bucket/archive") == std::string::npos) {
+      return;
+    }
+    ++crash_count;
+    cluster_.simulator.Schedule({}, [this] {
+      cluster_.StopWorker("worker-0");
+      cluster_.StartWorker("worker-0");
+    });
+  };
+  EXPECT_EQ(RunTransfer({.model = "m", .location = "s3://bucket/archive"}).at("error"), nullptr);
+  EXPECT_EQ(ReadVersion("s3://bucket/archive"), kVersionCount);
+  EXPECT_EQ(crash_count, 1);
+  cluster_.cluster.links.on_deliver = {};
+}
+
 class PublicationFaultTest
     : public TransferTest,
       public testing::WithParamInterface<std::tuple<Storage, bool, TransferFault>> {

@@ -137,7 +137,8 @@ std::optional<TransferOutcome> TransferAttempt::Advance(const JobMemoryUse& job)
   const auto is_lost = [&](const Digest& chunk) { return blobs_.ListHolders(chunk).empty(); };
   if (!outcome_ && std::exchange(may_lack_chunks_, false) &&
       std::ranges::any_of(ranking_.ListChunks(), is_lost)) {
-    outcome_ = {"a worker failed with the only copy of an item chunk", /*is_retryable=*/true};
+    outcome_ = {"a worker failed with the only copy of an item chunk", /*is_retryable=*/true,
+                SelectExclusions(lost_workers_, kToleratedFailureCount)};
   }
   if (!outcome_ && blobs_.AreReferencesLocated() && (step_ != Task::PREPARE || !LacksCopies())) {
     UpdateMemoryEstimate();
@@ -156,6 +157,7 @@ std::optional<TransferOutcome> TransferAttempt::Advance(const JobMemoryUse& job)
 void TransferAttempt::HandleNodeChange(const NodeRecord& node) {
   if (node.is_live && node.fault.empty()) return;
   may_lack_chunks_ = step_ != Task::COMMIT;
+  if (node.identity.role == NodeRole::kWorker) lost_workers_.insert(node.identity.name);
   if (step_ == Task::SPLIT_ITEMS)
     pending_stripes_.merge(ranking_.DiscardSplits(node.identity.name));
   std::erase_if(workers_by_stripe_, [&](const auto& assignment) {
@@ -163,7 +165,8 @@ void TransferAttempt::HandleNodeChange(const NodeRecord& node) {
     pending_stripes_.insert(assignment.first);
     // The worker may still run the task, and only a new attempt's PREPARE makes that harmless.
     if (step_ == Task::PREPARE || step_ == Task::COMMIT) {
-      outcome_ = {fmt::format("{} failed", node.identity.name), /*is_retryable=*/true};
+      outcome_ = {fmt::format("{} failed", node.identity.name), /*is_retryable=*/true,
+                  SelectExclusions({node.identity.name}, kToleratedFailureCount)};
     }
     return true;
   });
@@ -345,9 +348,12 @@ std::set<std::string> TransferAttempt::SelectExclusions(std::set<std::string> wo
                                                         size_t tolerated_count) const {
   for (const std::string& worker : excluded_workers_) workers.erase(worker);
   const size_t count = workers.size() + excluded_workers_.size();
-  const size_t eligible_count = ListEligibleWorkers(membership_).size();
-  if (count >= eligible_count || (count > tolerated_count && 2 * count >= eligible_count))
-    return {};
+  const size_t other_count =
+      std::ranges::count_if(ListEligibleWorkers(membership_), [&](const NodeRecord* node) {
+        const std::string& name = node->identity.name;
+        return !workers.contains(name) && !excluded_workers_.contains(name);
+      });
+  if (other_count == 0 || (count > tolerated_count && count >= other_count)) return {};
   return workers;
 }
 

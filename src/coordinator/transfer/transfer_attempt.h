@@ -165,6 +165,7 @@ class TransferAttempt {
   std::string pair_error_;
   Buffer item_catalog_;
   bool may_lack_chunks_ = false;  // A worker has failed since the last check of the item chunks.
+  std::set<std::string> lost_workers_;  // They have failed during this attempt.
   Task::Kind step_ = Task::PREPARE;
   std::optional<uint64_t> task_memory_bytes_;  // Of this step, once it can assign tasks.
   uint64_t worker_memory_bytes_ = 0;
