@@ -25,3 +25,4 @@ the simulator; the thresholds were not tuned on real outages.
 
 A new leader and each job learn the faults again, which costs two more crashes. Only one worker lists the input, so the job does not notice if that worker's directory
 has some of the files. If that worker lists files that the others lack, their errors fail the job.
+If the tasks of a host's three workers hang while its disk works, they are excluded in two rounds, which delayed a simulated job by 5 minutes.

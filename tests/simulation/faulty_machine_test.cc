@@ -150,6 +150,19 @@ TEST_F(FaultyMachineTest, ACommitDoesNotWaitForCopiesOnAHostInACrashLoop) {
   }
 }
 
+TEST_F(FaultyMachineTest, ACommitContinuesWithoutAReplicaWhoseTasksHang) {
+  scenario.max_task_delay = 300ms;
+  StartCluster(5);
+  // The final pass reaches worker-0 only after the status has changed.
+  cluster->links.send_delays[cluster->GetLeaderName()] = 100ms;
+  const std::string job_id = SubmitJob(CreateRequest());
+  for (int poll = 0; poll < 5000 && GetStatus(job_id).at("state") != "committing"; ++poll)
+    simulator.RunFor(20ms);
+  cluster->FindProcess("worker-0")->loop.SetMaxTaskDelay(1000h);
+  EXPECT_EQ(WaitForJob(job_id, 50s).at("state"), "committing");
+  EXPECT_EQ(WaitForJob(job_id, 2min).at("state"), "committed");
+}
+
 // No worker is left out, since most of them share the restarts.
 TEST_F(FaultyMachineTest, ASlotThatKeepsRestartingIsAStall) {
   scenario.max_task_delay = 300ms;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/digest_list.h"
 
@@ -143,6 +144,10 @@ SaveStep Checkpointer::PlanStep(const RunState& state, const PassSpec& pass, Tim
       collector_->AreShardsStored()) {
     return {};
   }
+  // Each repetition is progress of the other replicas, which would hide a blocked one.
+  const uint64_t generation = state.placement().generation();
+  if (!collector_->HasEveryReport() && std::exchange(saved_again_generation_, generation) == generation)
+    return {};
   progressed_at_ = now;
   return SaveAgain{};
 }

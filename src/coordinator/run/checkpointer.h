@@ -78,6 +78,7 @@ class Checkpointer {
   TimePoint checkpointed_at_;
   TimePoint progressed_at_;
   TimePoint commit_polled_at_;
+  uint64_t saved_again_generation_ = 0;  // Of the last SaveAgain while a report was missing.
   TimePoint commit_progressed_at_;
   std::optional<ShardCollector> collector_;
   proto::run::Checkpoint pending_;  // The one that `collector_` follows, without its shards.

@@ -35,6 +35,8 @@ class ShardCollector {
   const std::vector<Digest>* GetDurableShards(const Placement& placement, bool is_pass_committed);
   // Returns the blobs of known items, by segment. They are durable when the shards are.
   std::vector<std::vector<Digest>> ListKnownItemBlobs() const;
+  // Whether GetDurableShards has found all the reports that it needs.
+  bool HasEveryReport() const { return !shards_.empty(); }
   // Whether the shards are known and each has a copy, so that the replicas are no longer needed.
   bool AreShardsStored() const;
   // Returns whether a node has more copies than at any earlier call. Until the segments have
