@@ -18,7 +18,8 @@ bool InterruptedNodes::UpdateNode(const NodeRecord& node, bool has_orders, TimeP
   if (std::exchange(sessions.is_live, node.is_live) == node.is_live) return false;
   if (node.is_live) {
     sessions.started_at = now;
-  } else if (!node.is_leaving && (has_orders || now - sessions.started_at < kMinUsefulSessionTime)) {
+  } else if (!node.is_leaving &&
+             (has_orders || now - sessions.started_at < kMinUsefulSessionTime)) {
     ++sessions.interruption_count;
   }
   return node.is_live && sessions.interruption_count >= kMinInterruptionCount;

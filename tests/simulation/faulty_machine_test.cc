@@ -310,7 +310,7 @@ TEST_P(StalledHostTest, IngestContinuesWithoutTheWorkersOfAStalledDisk) {
     process.loop.SetMaxTaskDelay(1000h);  // Tasks that spill block on the same disk.
   }
   EXPECT_THAT(WaitForJob(job_id, 30s).value("waiting_reason", ""),
-              HasSubstr(cluster->worker_names.front()));
+              HasSubstr(GetParam() == 1 ? "and worker-0 cannot" : "and host-0:"));
   EXPECT_EQ(WaitForJob(job_id, 120s).at("state"), "committed");
 }
 

@@ -127,9 +127,10 @@ class JobRun::State {
     if (GetTime() - std::max(monitor_.GetProgressTime(), delayed_at_) <= kMinStallTime) return {};
     if (const std::set<std::string> names = monitor_.ListBlockedWorkers(); !names.empty()) {
       return {JobWait::kFault,
-              fmt::format("no worker reports progress, and {} have unfinished work, such as {}; "
-                          "check their links, disks and logs",
-                          names.size(), *names.begin())};
+              fmt::format("no worker reports progress, and {}{} cannot finish a task; check the "
+                          "workers' links, disks and logs",
+                          *names.begin(),
+                          names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "")};
     }
     return {JobWait::kFault,
             "no worker reports progress; check the workers' links, disks and logs"};

@@ -146,7 +146,8 @@ SaveStep Checkpointer::PlanStep(const RunState& state, const PassSpec& pass, Tim
   }
   // Each repetition is progress of the other replicas, which would hide a blocked one.
   const uint64_t generation = state.placement().generation();
-  if (!collector_->HasEveryReport() && std::exchange(saved_again_generation_, generation) == generation)
+  if (!collector_->HasEveryReport() &&
+      std::exchange(saved_again_generation_, generation) == generation)
     return {};
   progressed_at_ = now;
   return SaveAgain{};
