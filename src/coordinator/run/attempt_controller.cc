@@ -289,7 +289,8 @@ AttemptStep AttemptController::UpdatePlacement(const RunState& state, bool are_r
                      (!is_ingesting_ && !plan.is_changed && !plan.has_unfinished_member &&
                       !has_unreachable_segment && plan.retaining_segments.empty());
   }
-  if (are_replicas_needed && plan.has_lost_segment)
+  // AwaitIngest may have postponed the move of the slot that builds such a segment again.
+  if (are_replicas_needed && plan.has_lost_segment && !is_ingesting_)
     return AttemptEnd{"every replica of a segment was lost"};
   // Training waits for an unreachable segment anyway. Its cause is likely a partition, after which
   // the other unreachable replicas return as well, so none of them is dropped.

@@ -181,9 +181,9 @@ bool SlotPlanner::AssignMissingSegments(Placement& next) const {
   for (uint32_t segment = 0; !hosts_.empty() && std::cmp_less(segment, next.segments_size());
        ++segment) {
     auto& members = *next.mutable_segments(static_cast<int>(segment))->mutable_members();
-    if (HasReplica(segment) || std::ranges::any_of(members, [&](const Member& member) {
-          return IsBuilding(segment, member);
-        })) {
+    if (HasReplica(segment) || IsLost(hosts_[segment]) ||
+        std::ranges::any_of(members,
+                            [&](const Member& member) { return IsBuilding(segment, member); })) {
       continue;
     }
     members.Clear();

@@ -147,6 +147,17 @@ TEST_F(AttemptControllerTest, NoAttemptStartsAndNoSlotMovesDuringAnUrgentHandove
   EXPECT_EQ(std::get<NewPlacement>(PlanStep()).state.placement().slot_moves_size(), 1);
 }
 
+TEST_F(AttemptControllerTest, ASegmentThatIsLostDuringAnUrgentHandoverIsBuiltAgainAfterIt) {
+  StartAttempt();
+  FinishIngest();
+  state = std::get<NewPlacement>(PlanStep()).state;
+  blobs.has_urgent_handover = true;
+  workers.Start("worker-2");
+  EXPECT_TRUE(IsWaiting(CommitPlacements()));
+  blobs.has_urgent_handover = false;
+  EXPECT_EQ(std::get<NewPlacement>(PlanStep()).state.placement().slot_moves_size(), 1);
+}
+
 TEST_F(AttemptControllerTest, ALostSlotGoesToASpare) {
   workers = FakeWorkers(100);
   for (FakeWorkers::Worker& worker : workers.processes) {
