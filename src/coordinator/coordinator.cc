@@ -360,6 +360,7 @@ void Coordinator::DeleteVersions(const std::string& model, uint64_t first_versio
     const VersionRange range{model, first_version, last_version};
     state_->jobs.CheckVersionsUnused(range);
     const std::vector<uint64_t> numbers = state_->versions.DeleteVersions(range);
+    if (!numbers.empty()) state_->jobs.DismissFailures(model);
     return Json{{"model", model}, {"deleted_versions", numbers}};
   });
 }
@@ -385,6 +386,7 @@ void Coordinator::DeleteCandidate(const std::string& model, const std::string& j
     } else {
       state_->jobs.DescribeJob(job_id);  // Throws for a mistyped id.
     }
+    state_->jobs.DismissFailures(model);
     return result;
   });
 }

@@ -13,7 +13,8 @@ namespace dsgd {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(PhaseSeconds, ingest, train, commit, total)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(WorkerProgress, name, segments, progress,
-                                                  waiting_seconds, is_slow)
+                                                  waiting_seconds, is_slow, measured_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(TrainingPoint, epochs_committed, retained_train_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(WarmStartSource, model, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(VersionComparison, version, user_count, value,
                                                   version_value, standard_error)
@@ -93,11 +94,13 @@ void to_json(Json& json, const JobStatus& status) {
                  {"workers", attempt->workers}});
     if (status.state == JobState::kTraining) {
       json["retained_train_seconds"] = attempt->retained_train_seconds;
+      if (attempt->uninterrupted_since) json["uninterrupted_since"] = *attempt->uninterrupted_since;
     }
   }
   if (const auto& submission = status.submission) {
     json.emplace("workers", Json::array());
     json["request_id"] = submission->request_id;
+    json["options_digest"] = submission->options_digest;
     json["priority"] = submission->priority;
     if (submission->queue_position) json["queue_position"] = *submission->queue_position;
     json["submitted_at"] = FormatTimestamp(submission->submitted_at_ms);

@@ -39,6 +39,12 @@ struct WorkerProgress {
   double progress = 0;             // Through the current pass, from 0 to 1.
   double waiting_seconds = 0;      // Idle time per thread.
   bool is_slow = false;
+  double measured_seconds = 0;  // The time that `waiting_seconds` covers: that of its process.
+};
+
+struct TrainingPoint {
+  uint32_t epochs_committed = 0;
+  double retained_train_seconds = 0;
 };
 
 struct WarmStartSource {
@@ -55,6 +61,7 @@ struct JobSubmission {
   int32_t priority = 0;
   // 0 for the job that has the workers, 1 for the next one, and so on. Empty once it has ended.
   std::optional<uint32_t> queue_position;
+  std::string options_digest;  // Equal for jobs with the same TrainingOptions.
 };
 
 // The current attempt of a cluster job that has left the queue.
@@ -68,6 +75,7 @@ struct AttemptStatus {
   double retained_train_seconds = 0;  // Training time without what restarts have lost.
   uint32_t suspension_count = 0;
   std::vector<WorkerProgress> workers;
+  std::optional<TrainingPoint> uninterrupted_since;  // As TrainingWindow::GetStart.
 };
 
 // The validation metric of the job's model and of an earlier version, on the same rows.

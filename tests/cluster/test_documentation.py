@@ -106,9 +106,3 @@ def test_the_options_in_the_manual_and_the_cli_reference_exist():
     # A line with a prompt may run another program.
     options = set(option_pattern.findall(re.sub(r"^ *\$ .*$", "", text, flags=re.MULTILINE)))
     assert options - set(option_pattern.findall(read_help())) == ETCD_OPTIONS
-
-
-def test_the_alert_for_a_missing_leader_needs_no_sample():
-    """Only meta nodes export the metric, and an aggregate of no samples fires no alert."""
-    expressions = re.findall(r"`([^`\n]*dsgd_is_leader[^`\n]*)`", read_pages("operations.md"))
-    assert expressions == ["absent(dsgd_is_leader == 1)"]

@@ -27,17 +27,3 @@ def check_behavior(is_correct, observation):
         raise KnownIssueError(observation)
 
 
-@mark_known_issue("the page derives 'running' from the position in the queue")
-def test_the_status_page_gives_a_job_without_workers_one_state(start_cluster):
-    cluster = start_cluster(1, "--meta-nodes=1")
-    cluster.run("cluster", "drain", "worker-0")
-    job_id = cluster.run_json("submit", "synthetic:ratings=5000", *JOB_OPTIONS)["job_id"]
-    wait_until(lambda: cluster.run_json("job", "status", job_id)["queue_position"] == 0)
-
-    def get_job_row():
-        page = cluster.request("meta-0", "/")[1].decode()
-        return re.search(rf'id="jobs-{job_id}".*?</tr>', page, re.DOTALL)
-
-    row = wait_until(get_job_row, "the job's row")[0]
-    assert "queued" in row
-    check_behavior("running" not in row, row)

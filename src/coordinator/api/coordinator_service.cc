@@ -47,6 +47,16 @@ std::optional<ClusterOverview> ReadIfAvailable(const std::function<ClusterOvervi
   }
 }
 
+HttpResponse CreatePageResponse(int status, const std::string& html) {
+  return {.status = status,
+          .content_type = "text/html; charset=utf-8",
+          .body = Buffer::CopyFrom(html),
+          .headers = {{"Cache-Control", "no-store"},
+                      {"Content-Security-Policy",
+                       "default-src 'none'; script-src 'self'; connect-src 'self'; "
+                       "style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'"}}};
+}
+
 }  // namespace
 
 CoordinatorService::CoordinatorService(CoordinatorServiceContext context)
@@ -83,20 +93,26 @@ HttpResponse CoordinatorService::ServeMetrics() {
 }
 
 HttpResponse CoordinatorService::ServeStatusPage(const HttpRequest& request) {
+  try {
+    return RenderRequestedPage(request);
+  } catch (const Error& error) {
+    return CreatePageResponse(HttpResponse::FromError(error).status, RenderErrorPage(error.what()));
+  }
+}
+
+HttpResponse CoordinatorService::RenderRequestedPage(const HttpRequest& request) {
   const PageRequest page{.node_name = context_.link.GetIdentity().name,
                          .meta_nodes = context_.meta_nodes,
                          .model = GetQueryText(request, "model"),
                          .job_page = GetQueryInteger(request, "page")};
   const auto overview =
       ReadIfAvailable([&] { return ReadOverviewFromLeader(GetQueryText(request, "job")); });
-  return {.status = overview ? 200 : kStatusUnavailable,
-          .content_type = "text/html; charset=utf-8",
-          .body = Buffer::CopyFrom(overview ? RenderStatusPage(*overview, page)
-                                            : RenderUnavailablePage(page)),
-          .headers = {{"Cache-Control", "no-store"},
-                      {"Content-Security-Policy",
-                       "default-src 'none'; script-src 'self'; connect-src 'self'; "
-                       "style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'"}}};
+  if (!overview) return CreatePageResponse(kStatusUnavailable, RenderUnavailablePage(page));
+  const auto is_of_model = [&](const Json& job) { return job.at("model") == page.model; };
+  if (!page.model.empty() && !overview->versions.contains(page.model) &&
+      std::ranges::none_of(overview->jobs, is_of_model))
+    throw Error(ErrorCode::kNotFound, "there is no model {:?}", page.model.substr(0, 128));
+  return CreatePageResponse(200, RenderStatusPage(*overview, page));
 }
 
 ClusterOverview CoordinatorService::ReadOverviewFromLeader(const std::string& job_id) {

@@ -53,6 +53,7 @@ class CoordinatorService {
   void StartCoordinator(MetaStore& store, const KeyValueMap& snapshot);
   HttpResponse ServeMetrics();
   HttpResponse ServeStatusPage(const HttpRequest& request);
+  HttpResponse RenderRequestedPage(const HttpRequest& request);
   ClusterOverview ReadOverviewFromLeader(const std::string& job_id);
 
   CoordinatorServiceContext context_;

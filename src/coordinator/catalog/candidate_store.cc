@@ -92,12 +92,15 @@ std::set<std::string> CandidateStore::ListDatasetIds() const {
   return ids;
 }
 
+bool CandidateStore::LacksBlob(const Candidate& candidate) const {
+  return blobs_.CountUnderReplicatedVersionShards() > 0 && !blobs_.AreReadable(candidate.version.ListBlobs());
+}
+
 std::vector<std::string> CandidateStore::ListWarnings() const {
-  if (blobs_.CountUnderReplicatedVersionShards() == 0) return {};
   std::vector<std::string> warnings;
   for (const auto& [model, entry] : entries_) {
     const ModelVersion& version = entry.candidate.version;
-    if (blobs_.AreReadable(version.ListBlobs())) continue;
+    if (!LacksBlob(entry.candidate)) continue;
     warnings.push_back(fmt::format(
         "the candidate of {0} has a shard without a copy on a running node; start its holders, or "
         "run `dsgd model delete {1} --job {0}`",

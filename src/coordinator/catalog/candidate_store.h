@@ -45,6 +45,8 @@ class CandidateStore {
   std::set<std::string> ListDatasetIds() const;
   // Names the candidates that have a blob without a copy, since no repair can end for them.
   std::vector<std::string> ListWarnings() const;
+  // Whether one of its blobs has no copy on a live node.
+  bool LacksBlob(const Candidate& candidate) const;
 
  private:
   struct Entry {

@@ -116,12 +116,28 @@ std::string JobQueue::Submit(const JobRequest& request, const std::optional<Erro
 }
 
 void JobQueue::Cancel(const std::string& job_id) {
-  if (const Job* job = FindUnfinished(job_id)) return FailJob(*job, "cancelled");
+  if (const Job* job = FindUnfinished(job_id)) {
+    const std::string model = job->request.model;
+    FailJob(*job, "cancelled");
+    return DismissFailures(model);
+  }
   const JobView status = DescribeJob(job_id);
   if (status.state == JobState::kCommitted) {
     throw Error(ErrorCode::kConflict, "{} has already committed version {}", job_id,
                 status.version.value());
   }
+}
+
+void JobQueue::DismissFailures(const std::string& model) {
+  if (versions_.FindNewest(model) != nullptr) return;
+  std::vector<MetaWrite> writes;
+  for (const auto& [job_id, job] : history_.GetJobs()) {
+    if (job.status.at("model") == model && job.status.at("state") == "failed" &&
+        !job.status.contains("is_dismissed") &&
+        versions_.GetCandidates().FindCandidate(model, job_id) == nullptr)
+      history_.UpdateSummary(job_id, {{"is_dismissed", true}}, writes);
+  }
+  CommitInBatches(context_.store, writes);
 }
 
 // The version, its publication, the candidate's end and the job's record are one transaction.
@@ -216,6 +232,9 @@ DatasetCopyCounts JobQueue::ListSuspendedDatasets() const {
 JobQueue::Job& JobQueue::AddJob(QueuedJob record) {
   Job& job = queue_[record.sequence];
   job = {std::move(record)};
+  TrainingOptions options = job.request.options;
+  options.seed = 0;  // It does not change the duration.
+  job.options_digest = ComputeRecordDigest(options);
   job.version_pins = sources_.PinVersions(job);
   const JobRequest& request = job.request;
   const bool follows_source = request.warm_start && !job.has_reserved_warm_start;
@@ -292,7 +311,8 @@ JobStatus JobQueue::GetStatus(const Job& job) const {
                        .submitted_at_ms = job.submitted_at_ms,
                        .warm_start = job.request.warm_start,
                        .priority = job.request.priority,
-                       .queue_position = scheduler_.GetPosition(job.id)};
+                       .queue_position = scheduler_.GetPosition(job.id),
+ .options_digest = job.options_digest};
   std::string& reason = status.waiting_reason;
   if (reason.empty())
     reason = FindWaitingReason(context_.membership, status.state == JobState::kCommitting);
@@ -315,9 +335,13 @@ JobStatus JobQueue::GetStatus(const Job& job) const {
 // The job has had a candidate. Its expiry is not stored, since that is the absence of its record.
 Json JobQueue::DescribeCandidate(const FinishedJob& job) const {
   Json candidate = job.status.at("candidate");
-  if (candidate.at("state") == "available" &&
-      versions_.GetCandidates().FindCandidate(job.status.at("model"), job.id) == nullptr)
+  if (candidate.at("state") != "available") return candidate;
+  const CandidateStore& candidates = versions_.GetCandidates();
+  if (const Candidate* stored = candidates.FindCandidate(job.status.at("model"), job.id)) {
+    if (candidates.LacksBlob(*stored)) candidate["is_readable"] = false;
+  } else {
     candidate["state"] = "expired";
+  }
   return candidate;
 }
 

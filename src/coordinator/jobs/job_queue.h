@@ -42,6 +42,10 @@ class JobQueue {
   // Throws kConflict if the job has committed. Cancelling a failed job does nothing.
   void Cancel(const std::string& job_id);
 
+  // If `model` has no version, its failed jobs so far raise no alarm any longer. Call it after an
+  // operator has deleted or cancelled something of that model.
+  void DismissFailures(const std::string& model);
+
   // Commits the job's candidate as the job would have, and returns the reply in docs/http-api.md. A
   // repeated call returns the same version, and retries its failed publication. Throws kConflict if
   // the job has no candidate of `model`, and as VersionCatalog::PromoteCandidate does.
@@ -73,6 +77,7 @@ class JobQueue {
   };
 
   struct Job : QueuedJob {
+    std::string options_digest;
     std::vector<ReleaseHandle> version_pins;
     // Both are set from a suspension until the next run exists.
     std::optional<RunState> suspended_state;

@@ -23,6 +23,7 @@
 #include "coordinator/run/repair_costs.h"
 #include "coordinator/run/run_commands.h"
 #include "coordinator/run/run_status.h"
+#include "coordinator/run/training_window.h"
 #include "coordinator/run/worker_selection.h"
 #include "coordinator/scheduler/memory_grant.h"
 #include "model/schedule/schedule.h"
@@ -149,6 +150,7 @@ class JobRun::State {
         DescribeRun(state_, monitor_, attempt_->counters,
                     pass ? std::optional(pass->spec.index) : std::nullopt, GetInstant().unix_ms);
     status.waiting_reason = GetWait().reason;
+    status.attempt.value().uninterrupted_since = training_window_.GetStart();
     if (const auto& comparison = attempt_->comparison) {
       status.comparison = {spec_->gate.previous->number, comparison->user_count, comparison->value,
                            comparison->previous_value, comparison->regression_standard_error};
@@ -257,6 +259,7 @@ class JobRun::State {
 
   void RunTick() {
     if (is_finished_) return;
+    training_window_.Update(state_, GetWait().cause != JobWait::kNone, GetInstant().unix_ms);
     memory_.RecordTransferOverlap();
     UpdateBackoffs();
     if (GetPhase(state_) != RunPhase::kWaiting) {
@@ -696,6 +699,7 @@ class JobRun::State {
   std::string restoration_reason_;  // As VersionShards::waiting_reason.
   TimePoint delayed_at_;            // Last by a publication or a missing shard, which is no stall.
   TimePoint replanning_due_at_;
+  TrainingWindow training_window_{state_};
   bool is_placement_stale_ = true;
   bool has_unplanned_node_change_ = true;
   bool is_suspension_requested_ = false;

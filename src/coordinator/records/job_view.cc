@@ -35,7 +35,7 @@ TrainingProgress ReadTrainingProgress(Json status) {
 
 PublicationView DecodePublication(const Json& json) {
   return {json.at("state"), json.at("version"), json.at("location"),
-          ReadNullable<std::string>(json, "error")};
+          ReadNullable<std::string>(json, "error"), json.value("top_k", 0U)};
 }
 
 }  // namespace
@@ -71,18 +71,23 @@ void from_json(const Json& json, JobView& job) {
                      seconds.at("total")},
          .retained_train_seconds =
              json.value("retained_train_seconds", seconds.at("train").get<double>()),
-         .initialization_seconds = json.value("initialization_seconds", 0.0),
+         .uninterrupted_since = {0, json.value("initialization_seconds", 0.0)},
+         .options_digest = json.value("options_digest", ""),
          .max_sub_epochs_repeated = json.at("max_sub_epochs_repeated"),
          .training_bytes_sent = json.at("training_bytes_sent"),
          .attempt_number = json.value("attempt", 0U),
          .publication = ReadPublication(json)};
   for (const Json& worker : json.value("workers", Json::array())) {
     job.workers.push_back({worker.at("name"), worker.at("segments"), worker.at("progress"),
-                           worker.at("waiting_seconds"), worker.value("is_slow", false)});
+                           worker.at("waiting_seconds"), worker.value("is_slow", false), worker.value("measured_seconds", job.seconds.train)});
   }
+  if (const auto start = ReadNullable<Json>(json, "uninterrupted_since"))
+    job.uninterrupted_since = {start->at("epochs_committed"), start->at("retained_train_seconds")};
+  job.is_dismissed = json.value("is_dismissed", false);
   const Json candidate = json.value("candidate", Json::object());
   job.candidate_state = candidate.value("state", "");
   job.promoted_version = ReadNullable<uint64_t>(candidate, "version");
+  job.is_candidate_readable = candidate.value("is_readable", true);
   job.checks = json.value("checks", std::vector<GateCheck>());
 }
 

@@ -23,6 +23,7 @@ struct PublicationView {
   uint64_t version = 0;
   std::string location;
   std::optional<std::string> error;  // Set if it has failed.
+  uint32_t top_k = 0;
 };
 
 // `owner` is a job's status.
@@ -32,7 +33,7 @@ std::vector<PublicationView> ListPublications(const Json& model);
 
 struct JobView {
   bool HasEnded() const { return state == JobState::kCommitted || state == JobState::kFailed; }
-  bool HasUnresolvedFailure() const { return state == JobState::kFailed && !promoted_version; }
+  bool HasUnresolvedFailure() const { return state == JobState::kFailed && !promoted_version && !is_dismissed; }
   int64_t GetEndTimeMs() const {
     return submitted_at_ms + static_cast<int64_t>(seconds.total * 1000);
   }
@@ -56,7 +57,8 @@ struct JobView {
   std::vector<GroupCounts> groups;
   PhaseSeconds seconds;
   double retained_train_seconds = 0;
-  double initialization_seconds = 0;
+  TrainingPoint uninterrupted_since;  // The start of the first epoch, unless the job has waited.
+  std::string options_digest;
   uint64_t max_sub_epochs_repeated = 0;
   uint64_t training_bytes_sent = 0;
   uint32_t attempt_number = 0;
@@ -65,6 +67,8 @@ struct JobView {
   std::optional<PublicationView> publication;
   std::string candidate_state;  // Empty unless the quality gate has refused the job's model.
   std::optional<uint64_t> promoted_version;
+  bool is_candidate_readable = true;
+  bool is_dismissed = false;  // See JobQueue::DismissFailures.
 };
 
 // Reads a status or a summary of any release.

@@ -52,7 +52,8 @@ std::vector<WorkerProgress> ListWorkerProgress(const Placement& placement,
          .segments = std::move(segments),
          .progress = status->pass() == pass ? 1.0 * status->finished_sub_epochs() / grid_size : 0.0,
          .waiting_seconds = status->waiting_seconds(),
-         .is_slow = workers.IsSlow(node)});
+         .is_slow = workers.IsSlow(node),
+.measured_seconds = status->training_seconds()});
   }
   return list;
 }

@@ -269,7 +269,8 @@ void WorkerRun::SendStatus(Urgency urgency) {
   status.set_activity(MeasureActivity(status));
   if (training_start_) {
     status.set_training_bytes_sent(GetTrainingByteCount() - training_start_->byte_count);
-    status.set_waiting_seconds(ToSeconds(now - training_start_->time) -
+    status.set_training_seconds(ToSeconds(now - training_start_->time));
+    status.set_waiting_seconds(status.training_seconds() -
                                ToSeconds(task_time - training_start_->task_time) /
                                    static_cast<double>(executor_.GetThreadCount()));
   }

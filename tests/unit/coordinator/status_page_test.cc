@@ -6,6 +6,7 @@
 
 #include "base/timestamp.h"
 #include "coordinator/api/metrics.h"
+#include "coordinator/run/training_window.h"
 #include "protocol/job_status.h"
 
 namespace dsgd {
@@ -176,6 +177,87 @@ TEST(StatusPageTest, ExpectsThePreviousDurationDuringIngest) {
   EXPECT_THAT(RenderPage(overview), HasSubstr("not known yet"));
   overview.jobs = {MakeJob(JobState::kCommitted), job};
   EXPECT_THAT(RenderPage(overview), HasSubstr("<time>2027-01-08 23:58:11</time>, in 7.00s"));
+}
+
+TEST(StatusPageTest, ExpectsNoDurationOfAJobWithOtherOptions) {
+  JobStatus job = MakeJob(JobState::kIngesting);
+  job.seconds = {.ingest = 4, .total = 4};
+  job.submission->options_digest = "other";
+  ClusterOverview overview = MakeOverview(job);
+  overview.jobs = {MakeJob(JobState::kCommitted), job};
+  EXPECT_THAT(RenderPage(overview), HasSubstr("not known yet"));
+}
+
+TEST(StatusPageTest, TheFinishTimeIgnoresAStall) {
+  RunState state;
+  TrainingWindow window(state);
+  state.set_timer(RunState::TRAIN);
+  const auto render_page = [&](uint32_t epoch_count, int seconds, bool is_waiting = false) {
+    state.set_epochs_committed(epoch_count);
+    window.Update(state, is_waiting, int64_t{1000} * seconds);
+    JobStatus job = MakeJob(JobState::kTraining);
+    job.progress.epochs_committed = epoch_count;
+    job.attempt = {.retained_train_seconds = 1.0 * seconds, .uninterrupted_since = window.GetStart()};
+    return RenderPage(MakeOverview(job));
+  };
+  EXPECT_THAT(render_page(1, 2), HasSubstr("</time>, in 8.00s"));
+  EXPECT_THAT(render_page(1, 30, /*is_waiting=*/true), HasSubstr("not known yet"));
+  EXPECT_THAT(render_page(1, 31), HasSubstr("not known yet"));
+  EXPECT_THAT(render_page(2, 32), HasSubstr("not known yet"));
+  EXPECT_THAT(render_page(3, 35), HasSubstr("</time>, in 6.00s"));
+}
+
+TEST(StatusPageTest, AWaitingJobIsNotRunning) {
+  JobStatus job = MakeJob(JobState::kIngesting);
+  job.submission->queue_position = 0;
+  EXPECT_THAT(RenderPage(MakeOverview(job)), HasSubstr(R"("Position">running<)"));
+  job.waiting_reason = "a shard is lost";
+  EXPECT_THAT(RenderPage(MakeOverview(job)), HasSubstr(R"("Position">waiting<)"));
+  EXPECT_THAT(RenderPage(MakeOverview(job)), HasSubstr(R"("Result">a shard is lost<)"));
+}
+
+TEST(StatusPageTest, ARestartedWorkerHasAComparableWaitingTime) {
+  JobStatus job = MakeJob(JobState::kTraining);
+  job.attempt->workers = {{.name = "a", .waiting_seconds = 5, .measured_seconds = 10},
+                          {.name = "b", .waiting_seconds = 1, .measured_seconds = 2}};
+  EXPECT_THAT(RenderPage(MakeOverview(job)), HasSubstr("50% of 10.0s"));
+  EXPECT_THAT(RenderPage(MakeOverview(job)), HasSubstr("50% of 2.00s"));
+}
+
+TEST(StatusPageTest, AGroupHasNoValidatedUsersBeforeItsValidation) {
+  ClusterOverview overview = MakeOverview();
+  overview.job["groups"] = Json::array({GroupCounts{.name = "de"}});
+  overview.job["groups"][0]["validation"] = Json::object();
+  EXPECT_THAT(RenderPage(overview), HasSubstr(R"("Validated users"></td>)"));
+}
+
+class PromotionPageTest : public testing::Test {
+ protected:
+  PromotionPageTest() {
+    overview.jobs[0]["candidate"] = {{"state", "promoted"}, {"version", 1}};
+    overview.models = Json::parse(R"([{"name": "m", "version": 2, "committed_at_ms": 0,
+        "validation": {}, "publications": [
+        {"state": "succeeded", "version": 1, "location": "/m", "top_k": 0},
+        {"state": "failed", "version": 1, "location": "/m", "top_k": 5, "error": "denied"}]}])");
+    overview.versions["m"] = overview.models;
+  }
+
+  ClusterOverview overview = MakeOverview(MakeJob(JobState::kFailed));
+};
+
+TEST_F(PromotionPageTest, TheLastJobIsNotFailed) {
+  EXPECT_THAT(RenderPage(overview), testing::ContainsRegex(R"("Last job"><[^>]*>promoted<)"));
+}
+
+TEST_F(PromotionPageTest, TheEndOfTheJobIsNotTheTimeOfADeletedPromotion) {
+  EXPECT_THAT(RenderStatusPage(overview, {.model = "m"}),
+              HasSubstr(R"(1 (deleted)</td><td data-label="Committed"></td>)"));
+}
+
+TEST_F(PromotionPageTest, PublicationsSayWhatIsServed) {
+  const std::string page = RenderPage(overview);
+  EXPECT_THAT(page, HasSubstr("version 2 is not published"));
+  EXPECT_THAT(page, HasSubstr("version 1 with its top 5 to /m: denied"));
 }
 
 TEST(StatusPageTest, EscapesTextAndDrawsAFlatCurve) {

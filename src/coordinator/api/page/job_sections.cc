@@ -36,15 +36,15 @@ double CountTrainedEpochs(const JobView& job) {
   return std::min<double>(epoch_count, job.progress.epochs_planned);
 }
 
-// Extrapolates the job's own epochs once it has one, and until then expects the duration of the
-// model's previous job.
+// Extrapolates the job's own epochs since it last waited. Before the first one, it expects the
+// duration of the model's previous job with the same options.
 std::optional<double> EstimateRemainingSeconds(const JobView& job,
                                                const std::vector<JobView>& jobs) {
   if (job.state == JobState::kQueued || job.state == JobState::kSuspended || job.waiting_reason)
     return std::nullopt;
   auto newest_first = jobs | std::views::reverse;
   const auto previous = std::ranges::find_if(newest_first, [&](const JobView& other) {
-    return other.model == job.model && other.state == JobState::kCommitted;
+    return other.model == job.model && other.state == JobState::kCommitted && other.options_digest == job.options_digest;
   });
   const bool has_previous = previous != newest_first.end();
   const double commit_seconds = has_previous ? previous->seconds.commit : 0;
@@ -52,9 +52,12 @@ std::optional<double> EstimateRemainingSeconds(const JobView& job,
     return std::max(0.0, commit_seconds - job.seconds.commit);
   }
   if (job.state == JobState::kTraining && job.progress.epochs_committed > 0) {
-    const double remaining_ratio = job.progress.epochs_planned / CountTrainedEpochs(job) - 1;
-    return (job.retained_train_seconds - job.initialization_seconds) * remaining_ratio +
-           commit_seconds;
+    const TrainingPoint& start = job.uninterrupted_since;
+    if (job.progress.epochs_committed <= start.epochs_committed) return std::nullopt;
+    const double epoch_count = CountTrainedEpochs(job);
+    const double seconds_per_epoch = (job.retained_train_seconds - start.retained_train_seconds) /
+                                     (epoch_count - start.epochs_committed);
+    return (job.progress.epochs_planned - epoch_count) * seconds_per_epoch + commit_seconds;
   }
   if (!has_previous || previous->GetRunSeconds() < job.GetRunSeconds()) return std::nullopt;
   return previous->GetRunSeconds() - job.GetRunSeconds();
@@ -78,6 +81,7 @@ std::string RenderProgress(const JobView& job) {
 }
 
 std::string RenderCandidate(const JobView& job) {
+  if (!job.is_candidate_readable) return "unavailable";
   return job.promoted_version ? fmt::format("promoted to version {}", *job.promoted_version)
                               : EscapeHtml(job.candidate_state);
 }
@@ -162,6 +166,7 @@ std::string RenderEpochCharts(const JobView& job) {
 
 std::string RenderJobResult(const JobView& job) {
   if (job.error) return EscapeHtml(job.error);
+  if (job.waiting_reason) return EscapeHtml(job.waiting_reason);
   if (job.publication && job.publication->error)
     return "Publication " + RenderPublication(job.publication);
   return RenderMetrics(job.progress.validation);
@@ -169,7 +174,9 @@ std::string RenderJobResult(const JobView& job) {
 
 std::string RenderPosition(const JobView& job) {
   if (!job.queue_position) return "";
-  const std::string position = job.queue_position == 0 ? "running" : EscapeHtml(job.queue_position);
+  const bool is_running = job.state != JobState::kQueued && job.state != JobState::kSuspended && !job.waiting_reason;
+  const char* first_position = is_running ? "running" : "waiting";
+  const std::string position = job.queue_position == 0 ? first_position : EscapeHtml(job.queue_position);
   return job.priority == 0 ? position : fmt::format("{}, priority {}", position, job.priority);
 }
 
@@ -189,8 +196,8 @@ HtmlRow CreateJobRow(const JobView& job) {
 
 std::string RenderPublication(const std::optional<PublicationView>& publication) {
   if (!publication) return "";
-  return fmt::format("{}, version {} to {}{}{}", RenderState(publication->state),
-                     publication->version,
+  return fmt::format("{}, version {}{} to {}{}{}", RenderState(publication->state),
+                     publication->version, publication->top_k > 0 ? fmt::format(" with its top {}", publication->top_k) : "",
                      EscapeHtml(ExpandVersion(publication->location, publication->version)),
                      publication->error ? ": " : "", EscapeHtml(publication->error));
 }
@@ -213,10 +220,10 @@ std::string RenderWorkers(const JobView& job) {
   std::vector<HtmlRow> rows;
   rows.reserve(job.workers.size());
   for (const WorkerProgress& worker : job.workers) {
+    const double waiting_fraction = worker.waiting_seconds / std::max(worker.measured_seconds, 1e-9);
     rows.push_back({EscapeHtml(worker.name),
                     {EscapeHtml(worker.name), EscapeHtml(worker.segments),
-                     RenderBar(worker.waiting_seconds / std::max(job.seconds.train, 1e-9),
-                               FormatDuration(worker.waiting_seconds)),
+RenderBar(waiting_fraction, fmt::format("{:.0f}% of {}", 100 * waiting_fraction, FormatDuration(worker.measured_seconds))),                     
                      RenderBar(worker.progress, fmt::format("{:.0f}%", 100 * worker.progress))},
                     job.IsStraggler(worker) ? "straggler" : ""});
   }

@@ -20,7 +20,7 @@ constexpr size_t kChartedModelCount = 5;
 // What the job history and the catalog together know about one version. A deleted version has only
 // its job, and a rollback or a version whose job is forgotten has only its catalog entry.
 struct VersionRecord {
-  int64_t committed_at_ms = 0;
+  std::optional<int64_t> committed_at_ms;  // Only the catalog has the time of a promotion.
   Json job_id;
   Json validation;
   std::optional<double> run_seconds;
@@ -38,7 +38,7 @@ VersionHistory CollectVersions(const ClusterOverview& overview, const std::vecto
   for (const JobView& job : jobs) {
     const std::optional<uint64_t> number = job.version ? job.version : job.promoted_version;
     if (job.model != model || !number) continue;
-    history[*number] = {.committed_at_ms = job.GetEndTimeMs(),
+    history[*number] = {.committed_at_ms = job.version ? std::optional(job.GetEndTimeMs()) : std::nullopt,
                         .job_id = job.job_id,
                         .validation = job.progress.validation,
                         .run_seconds = job.GetRunSeconds(),
@@ -56,7 +56,7 @@ VersionHistory CollectVersions(const ClusterOverview& overview, const std::vecto
       continue;
     }
     VersionRecord& record = history[version.at("version")];
-    record.committed_at_ms = version.at("committed_at_ms");
+    record.committed_at_ms = version.at("committed_at_ms").get<int64_t>();
     record.validation = version.at("validation");
     record.is_deleted = false;
     record.availability = version.value("availability", record.availability);
@@ -95,9 +95,26 @@ std::string RenderOrigin(const VersionRecord& record) {
 std::vector<std::string> RenderVersionCells(uint64_t number, const VersionRecord& record) {
   const std::string state = record.is_deleted ? "deleted" : EscapeHtml(record.availability);
   return {state == "readable" ? std::to_string(number) : fmt::format("{} ({})", number, state),
-          RenderTime(record.committed_at_ms), RenderOrigin(record),
+          record.committed_at_ms ? RenderTime(*record.committed_at_ms) : "", RenderOrigin(record),
           record.run_seconds ? FormatDuration(*record.run_seconds) : "",
           RenderMetrics(record.validation)};
+}
+
+std::string RenderLastJob(const JobView* job) {
+  if (job == nullptr) return "";
+  return RenderState(job->promoted_version ? "promoted" : GetJobStateName(job->state));
+}
+
+std::string RenderPublications(const Json& model) {
+  std::string html;
+  uint64_t newest_number = 0;
+  for (const PublicationView& publication : ListPublications(model)) {
+    html += fmt::format("<div>{}</div>", RenderPublication(publication));
+    newest_number = std::max(newest_number, publication.version);
+  }
+  if (html.empty() || model.at("version") <= newest_number) return html;
+  return fmt::format(R"(<div class="warning">version {} is not published</div>{})",
+                     EscapeHtml(model.at("version")), html);
 }
 
 }  // namespace
@@ -109,10 +126,12 @@ std::string RenderModelAlerts(const ClusterOverview& overview, const std::vector
     html += RenderParagraph(
         "alert",
         fmt::format("The last job of model {}, {}, failed: {}", RenderQueryLink("model", model),
-                    RenderQueryLink("job", job->job_id), EscapeHtml(job->error)));
+                    RenderQueryLink("job", job->job_id), EscapeHtml(job->error)) +
+            (overview.versions.contains(model) || !job->candidate_state.empty() ? "" :
+             fmt::format(". If the model is not needed, run <code>dsgd model delete {} --job {}</code>", EscapeHtml(model), EscapeHtml(job->job_id))));
   }
   for (const JobView& job : jobs) {
-    if (job.candidate_state != "available") continue;
+    if (job.candidate_state != "available" || !job.is_candidate_readable) continue;
     html += RenderParagraph(
         "warning",
         fmt::format("Model {} has a candidate from {}. To commit it, run <code>{}</code>",
@@ -144,12 +163,8 @@ std::string RenderModels(const ClusterOverview& overview, const std::vector<JobV
     HtmlRow row{EscapeHtml(model.at("name")),
                 RenderVersionCells(model.at("version"), history.at(model.at("version")))};
     row.cells.insert(row.cells.begin(), link);
-    const JobView* last_job = last_jobs[model.at("name")];
-    row.cells.push_back(last_job != nullptr ? RenderState(GetJobStateName(last_job->state)) : "");
-    row.cells.emplace_back();
-    for (const PublicationView& publication : ListPublications(model)) {
-      row.cells.back() += fmt::format("<div>{}</div>", RenderPublication(publication));
-    }
+    row.cells.push_back(RenderLastJob(last_jobs[model.at("name")]));
+    row.cells.push_back(RenderPublications(model));
     if (rows.size() < kChartedModelCount && history.size() > 1) {
       charts += fmt::format(R"(<div id="charts-{}"><h3>{} by version</h3>{}</div>)", row.id, link,
                             RenderVersionCharts(history));

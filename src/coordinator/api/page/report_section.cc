@@ -32,7 +32,7 @@ std::string RenderGroups(const JobView& job) {
     const std::string name = EscapeHtml(group.name);
     rows.push_back({name,
                     {name, EscapeHtml(job.groups.at(rows.size()).user_count),
-                     EscapeHtml(group.validation_user_count), RenderMetrics(group.validation),
+                     group.validation.empty() && !job.HasEnded() ? "" : EscapeHtml(group.validation_user_count), RenderMetrics(group.validation),
                      RenderMetrics(group.recent_popularity)}});
   }
   return RenderTable("groups", headings, rows);

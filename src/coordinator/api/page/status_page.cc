@@ -56,6 +56,12 @@ std::string RenderStatusPage(const ClusterOverview& overview, const PageRequest&
   return RenderDocument(health.title, body + RenderNodes(overview));
 }
 
+std::string RenderErrorPage(const std::string& message) {
+  return RenderDocument("error", fmt::format(R"(<p id="health" class="alert">{}</p>)"
+                                             R"(<p class="note"><a href="/">dsgd status</a></p>)",
+                                             EscapeHtml(message)));
+}
+
 std::string RenderUnavailablePage(const PageRequest& request) {
   return RenderDocument("no leader",
                         fmt::format(R"(<p id="health" class="alert">{} cannot reach a leader.</p>)"

@@ -24,4 +24,7 @@ std::string RenderStatusPage(const ClusterOverview& overview, const PageRequest&
 // The page of a meta node that got no overview from a leader.
 std::string RenderUnavailablePage(const PageRequest& request);
 
+// The page for a request that is invalid, or names an unknown job or model.
+std::string RenderErrorPage(const std::string& message);
+
 }  // namespace dsgd
