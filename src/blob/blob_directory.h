@@ -48,7 +48,7 @@ class BlobDirectory {
   void ReleaseRetainedBlobs(const std::vector<Digest>& digests);
   // Whether a live node retains one of `digests`, or the directory is not settled.
   bool MayHaveRetainedCopies(const std::vector<Digest>& digests) const;
-  // Makes the version references that have just ended not count as such a release.
+  // Makes the version references that have begun or ended so far not count as such a release.
   void KeepRetainedBlobs(const std::vector<Digest>& digests);
   // Until the returned handle is released, the repair of versions' shards that still have two
   // copies leaves most of their holders' links to a job.

@@ -39,7 +39,7 @@ std::vector<std::filesystem::path> ListMarkerPaths(const std::string& config_pat
 bool WriteMarker(const std::filesystem::path& path) {
   std::error_code ignored;
   std::filesystem::create_directories(path.parent_path(), ignored);
-  return (std::ofstream(path) << "`dsgd cluster create` has run for this cluster.\n").good();
+  return (std::ofstream(path) << "This cluster has had a catalog.\n").good();
 }
 
 // Empty meta nodes look the same whether they are new or lack their volumes. So a marker on this
@@ -66,8 +66,7 @@ void CreateCatalog(const ClusterArguments& cluster, const Output& output) {
     }
   } else {
     result = client->Send({.method = "POST", .path = "/v1/cluster/create", .timeout = timeout});
-    if (std::ranges::none_of(marker_paths, WriteMarker))
-      fmt::print(stderr, "warning: no marker of the catalog was written; set XDG_STATE_HOME\n");
+    WriteCatalogMarker(cluster.config_path, config);
   }
   output.Print(result, result.at("created") ? "Created the catalog."
                                             : "The catalog exists; nothing was changed.");
@@ -119,6 +118,11 @@ void RestoreCatalog(const RestoreArguments& arguments, ApiClient& client, const 
 }
 
 }  // namespace
+
+void WriteCatalogMarker(const std::string& config_path, const ClusterConfig& config) {
+  if (std::ranges::none_of(ListMarkerPaths(config_path, config), WriteMarker))
+    fmt::print(stderr, "warning: no marker of the catalog was written; set XDG_STATE_HOME\n");
+}
 
 void AddCatalogCommands(CLI::App& group) {
   const auto cluster = std::make_shared<ClusterArguments>();

@@ -162,6 +162,8 @@ void AddReplaceCredentialsCommand(CLI::App& group) {
                   directory.GetPath().string());
     }
     directory.ReplaceCredentials();
+    // Releases before 0.7.0 wrote no marker, and one may be named after the old authority.
+    WriteCatalogMarker(directory.GetClusterFile(), ClusterConfig::Read(directory.GetClusterFile()));
     output.Print(DescribeCluster(directory), FormatCopyInstructions(directory));
   };
   AddDirectoryCommand(group, "replace-credentials", "Replace the authority, the token and all keys",

@@ -14,7 +14,8 @@ namespace dsgd {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(PhaseSeconds, ingest, train, commit, total)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(WorkerProgress, name, segments, progress,
                                                   waiting_seconds, is_slow, measured_seconds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(TrainingPoint, epochs_committed, retained_train_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(TrainingPoint, epochs_committed,
+                                                  retained_train_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(WarmStartSource, model, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_ONLY_SERIALIZE(VersionComparison, version, user_count, value,
                                                   version_value, standard_error)

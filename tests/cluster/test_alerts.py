@@ -11,7 +11,11 @@ from support.local_cluster import REPOSITORY
 pytestmark = pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not on PATH")
 
 RULES = [
-    {"alert": re.search(r"dsgd_(\w+)", expression)[1], "expr": expression, "for": f"{minutes or 0}m"}
+    {
+        "alert": re.search(r"dsgd_(\w+)", expression)[1],
+        "expr": expression,
+        "for": f"{minutes or 0}m",
+    }
     for expression, minutes in re.findall(
         r"^\| `(.*?dsgd_.*?)`(?: for (\d+) minutes?)? \|",
         (REPOSITORY / "docs/operations.md").read_text(),
@@ -33,7 +37,9 @@ def metrics_text(shared_cluster):
 def samples(metrics_text):
     """Those of a healthy leader that has committed at time 0, where promtool's clock starts."""
     values = dict(re.findall(r"^(dsgd_\S+) (\S+)$", metrics_text, re.MULTILINE))
-    return change_samples(values, {f'dsgd_{MISSED_NIGHT}{{model="music"}}': 0, "dsgd_under_replicated": 0})
+    return change_samples(
+        values, {f'dsgd_{MISSED_NIGHT}{{model="music"}}': 0, "dsgd_under_replicated": 0}
+    )
 
 
 def change_samples(samples, changes):
@@ -48,11 +54,15 @@ def assert_alerts(directory, samples, expected_alerts):
         for name, value in samples.items():
             metric, _, labels = name.removesuffix("}").partition("{")
             values = pattern.format(f"{float(value):.0f}")
-            series.append({"series": f'{metric}{{instance="{instance}",{labels}}}', "values": values})
+            series.append(
+                {"series": f'{metric}{{instance="{instance}",{labels}}}', "values": values}
+            )
     query = {
         "expr": 'group by (alertname) (ALERTS{alertstate="firing"})',
         "eval_time": "15m",
-        "exp_samples": [{"labels": f'{{alertname="{name}"}}', "value": 1} for name in expected_alerts],
+        "exp_samples": [
+            {"labels": f'{{alertname="{name}"}}', "value": 1} for name in expected_alerts
+        ],
     }
     test = {"interval": "1m", "input_series": series, "promql_expr_test": [query]}
     (directory / "rules.yml").write_text(json.dumps({"groups": [{"name": "dsgd", "rules": RULES}]}))

@@ -486,3 +486,13 @@ def test_directories_of_earlier_releases_are_adopted(create_cluster, tmp_path, a
             path = cluster.get_data_directory(name) / "catalog"
             wait_until(path.exists, f"the adoption of {name}")
             assert f"legacy-{cluster_id}" in path.read_text()
+
+
+def test_an_upgraded_cluster_gets_no_second_catalog(create_cluster):
+    with create_cluster() as cluster:
+        cluster.delete_creation_marker()  # As in release 0.6.0.
+    cluster.run("cluster", "replace-credentials", "--directory", cluster.directory)
+    cluster.get_data_directory("meta-0").rename(cluster.directory / "volume")
+    with contextlib.closing(cluster):
+        cluster.start_nodes("meta-0")
+        assert "has had a catalog" in cluster.run("cluster", "create", expected_exit_code=1).stderr

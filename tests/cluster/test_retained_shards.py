@@ -1,6 +1,7 @@
 """After a restore, lost versions keep their shards, and deleted versions free theirs."""
 
 import pytest
+from support.catalog_cluster import JOB
 from support.local_cluster import has_exited, wait_until
 
 
@@ -47,6 +48,36 @@ def test_a_paced_replacement_keeps_the_version_of_a_newer_backup(
         cluster.wait_for_garbage_collection()
         cluster.run("cluster", "restore", tmp_path / "backup-2")
         assert cluster.export_digest("m@2") == digest
+
+
+@pytest.mark.parametrize("is_next_job_refused", [False, True], ids=["commit", "candidate"])
+def test_the_expiry_of_a_restored_candidate_keeps_its_promotion_in_a_newer_backup(
+    create_cluster, tmp_path, is_next_job_refused
+):
+    refused_job = [
+        "submit",
+        *JOB,
+        "--model=m",
+        "--wait",
+        "--validation-fraction=0.1",
+        "--quality-threshold=0.01",
+    ]
+    with create_cluster(meta_count=1, worker_count=3) as cluster:
+        job_id = cluster.run_json(*refused_job, expected_exit_code=None)["job_id"]
+        cluster.run("cluster", "backup", "--output", tmp_path / "older")
+        digest = cluster.run_json("model", "promote", "m", "--job", job_id)["digest"]
+        cluster.run("cluster", "backup", "--output", tmp_path / "newer")
+        blob_names = list_blob_names(cluster)
+        cluster.run("cluster", "restore", tmp_path / "older")
+        if is_next_job_refused:
+            cluster.run(*refused_job, "--seed=2", expected_exit_code=None)
+        else:
+            cluster.run_job(2)
+        assert job_id not in cluster.run("model", "candidates").stdout
+        cluster.wait_for_garbage_collection()
+        assert blob_names <= list_blob_names(cluster)
+        cluster.run("cluster", "restore", tmp_path / "newer")
+        assert cluster.export_digest("m@1") == digest
 
 
 def test_a_deleted_version_leaves_no_retained_shard_on_a_worker_that_was_down(

@@ -22,3 +22,6 @@ An independent tester (a language model) showed that the wait was too short in a
 **Fix.** [`cluster create`](../../design/catalog-lifecycle.md). Requests fail at once with its name, so no procedure waits for ever.
 
 **Test.** `test_empty_meta_disks_accept_no_job_beside_an_empty_worker`.
+
+**Upgraded clusters,** as a further tester found, lacked the marker that makes `cluster create` refuse empty meta nodes. `cluster replace-credentials`, which is a step of the upgrade, now writes it.
+Running `cluster create` as a step was rejected, since the volumes may be missing just then. `test_an_upgraded_cluster_gets_no_second_catalog` shows it.

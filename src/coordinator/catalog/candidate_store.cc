@@ -45,6 +45,9 @@ CandidateStore::CandidateStore(MetaStore& store, BlobDirectory& blobs, const Key
     : store_(store), blobs_(blobs) {
   LoadRecords(snapshot, kCandidatePrefix,
               [this](const Json& record) { InsertCandidate(DecodeCandidate(record)); });
+  // Their repairs then make retained copies of retained blobs.
+  for (const auto& [model, entry] : entries_)
+    blobs_.KeepRetainedBlobs(entry.candidate.version.ListBlobs());
 }
 
 const Candidate* CandidateStore::FindCandidate(const std::string& model,
@@ -56,19 +59,29 @@ const Candidate* CandidateStore::FindCandidate(const std::string& model,
 
 void CandidateStore::AddCandidate(Candidate candidate, std::vector<MetaWrite>& writes) {
   writes.push_back(EncodeCandidate(candidate));
+  EraseCandidate(candidate.version.model);
   InsertCandidate(std::move(candidate));
 }
 
 // The directory deletes a released blob only after the queued transactions have committed.
 void CandidateStore::ExpireCandidate(const std::string& model, std::vector<MetaWrite>& writes) {
-  if (entries_.erase(model) > 0) writes.push_back({kCandidatePrefix + model});
+  if (EraseCandidate(model)) writes.push_back({kCandidatePrefix + model});
+}
+
+// Writes that the catalog has lost may have promoted it, so its retained copies stay.
+bool CandidateStore::EraseCandidate(const std::string& model) {
+  const auto entry = entries_.find(model);
+  if (entry == entries_.end()) return false;
+  const std::vector<Digest> digests = entry->second.candidate.version.ListBlobs();
+  entries_.erase(entry);
+  if (blobs_.MayHaveRetainedCopies(digests)) blobs_.KeepRetainedBlobs(digests);
+  return true;
 }
 
 bool CandidateStore::DeleteCandidate(const std::string& model, const std::string& job_id) {
   if (FindCandidate(model, job_id) == nullptr) return false;
-  std::vector<MetaWrite> writes;
-  ExpireCandidate(model, writes);
-  store_.Commit(std::move(writes),
+  entries_.erase(model);
+  store_.Commit({{kCandidatePrefix + model}},
                 [job_id] { spdlog::info("deleted the candidate of {}", job_id); });
   return true;
 }
@@ -93,7 +106,8 @@ std::set<std::string> CandidateStore::ListDatasetIds() const {
 }
 
 bool CandidateStore::LacksBlob(const Candidate& candidate) const {
-  return blobs_.CountUnderReplicatedVersionShards() > 0 && !blobs_.AreReadable(candidate.version.ListBlobs());
+  return blobs_.CountUnderReplicatedVersionShards() > 0 &&
+         !blobs_.AreReadable(candidate.version.ListBlobs());
 }
 
 std::vector<std::string> CandidateStore::ListWarnings() const {

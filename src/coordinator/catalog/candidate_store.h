@@ -37,7 +37,8 @@ class CandidateStore {
   // Replaces the model's candidate. The blobs of `candidate` are durable.
   void AddCandidate(Candidate candidate, std::vector<MetaWrite>& writes);
   void ExpireCandidate(const std::string& model, std::vector<MetaWrite>& writes);
-  // Returns false, and changes nothing, where FindCandidate returns null.
+  // Unlike an expiry, it also frees retained copies. Returns false, and changes nothing, where
+  // FindCandidate returns null.
   bool DeleteCandidate(const std::string& model, const std::string& job_id);
 
   // Returns the entries of `dsgd model candidates`, by the model's name.
@@ -55,6 +56,7 @@ class CandidateStore {
   };
 
   void InsertCandidate(Candidate candidate);
+  bool EraseCandidate(const std::string& model);  // Returns false if the model has none.
 
   MetaStore& store_;
   BlobDirectory& blobs_;

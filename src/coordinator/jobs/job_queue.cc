@@ -312,7 +312,7 @@ JobStatus JobQueue::GetStatus(const Job& job) const {
                        .warm_start = job.request.warm_start,
                        .priority = job.request.priority,
                        .queue_position = scheduler_.GetPosition(job.id),
- .options_digest = job.options_digest};
+                       .options_digest = job.options_digest};
   std::string& reason = status.waiting_reason;
   if (reason.empty())
     reason = FindWaitingReason(context_.membership, status.state == JobState::kCommitting);

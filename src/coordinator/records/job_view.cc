@@ -79,7 +79,8 @@ void from_json(const Json& json, JobView& job) {
          .publication = ReadPublication(json)};
   for (const Json& worker : json.value("workers", Json::array())) {
     job.workers.push_back({worker.at("name"), worker.at("segments"), worker.at("progress"),
-                           worker.at("waiting_seconds"), worker.value("is_slow", false), worker.value("measured_seconds", job.seconds.train)});
+                           worker.at("waiting_seconds"), worker.value("is_slow", false),
+                           worker.value("measured_seconds", job.seconds.train)});
   }
   if (const auto start = ReadNullable<Json>(json, "uninterrupted_since"))
     job.uninterrupted_since = {start->at("epochs_committed"), start->at("retained_train_seconds")};

@@ -33,7 +33,9 @@ std::vector<PublicationView> ListPublications(const Json& model);
 
 struct JobView {
   bool HasEnded() const { return state == JobState::kCommitted || state == JobState::kFailed; }
-  bool HasUnresolvedFailure() const { return state == JobState::kFailed && !promoted_version && !is_dismissed; }
+  bool HasUnresolvedFailure() const {
+    return state == JobState::kFailed && !promoted_version && !is_dismissed;
+  }
   int64_t GetEndTimeMs() const {
     return submitted_at_ms + static_cast<int64_t>(seconds.total * 1000);
   }

@@ -53,7 +53,7 @@ std::vector<WorkerProgress> ListWorkerProgress(const Placement& placement,
          .progress = status->pass() == pass ? 1.0 * status->finished_sub_epochs() / grid_size : 0.0,
          .waiting_seconds = status->waiting_seconds(),
          .is_slow = workers.IsSlow(node),
-.measured_seconds = status->training_seconds()});
+         .measured_seconds = status->training_seconds()});
   }
   return list;
 }

@@ -1,5 +1,5 @@
-// Finds the part of a job's training from which its finish time can be extrapolated: the epochs since
-// it last waited, or since a new leader resumed it.
+// Finds the part of a job's training from which its finish time can be extrapolated: the epochs
+// since it last waited, or since a new leader resumed it.
 #pragma once
 
 #include <cstdint>

@@ -197,7 +197,8 @@ TEST(StatusPageTest, TheFinishTimeIgnoresAStall) {
     window.Update(state, is_waiting, int64_t{1000} * seconds);
     JobStatus job = MakeJob(JobState::kTraining);
     job.progress.epochs_committed = epoch_count;
-    job.attempt = {.retained_train_seconds = 1.0 * seconds, .uninterrupted_since = window.GetStart()};
+    job.attempt = {.retained_train_seconds = 1.0 * seconds,
+                   .uninterrupted_since = window.GetStart()};
     return RenderPage(MakeOverview(job));
   };
   EXPECT_THAT(render_page(1, 2), HasSubstr("</time>, in 8.00s"));

@@ -44,7 +44,8 @@ std::optional<double> EstimateRemainingSeconds(const JobView& job,
     return std::nullopt;
   auto newest_first = jobs | std::views::reverse;
   const auto previous = std::ranges::find_if(newest_first, [&](const JobView& other) {
-    return other.model == job.model && other.state == JobState::kCommitted && other.options_digest == job.options_digest;
+    return other.model == job.model && other.state == JobState::kCommitted &&
+           other.options_digest == job.options_digest;
   });
   const bool has_previous = previous != newest_first.end();
   const double commit_seconds = has_previous ? previous->seconds.commit : 0;
@@ -174,9 +175,11 @@ std::string RenderJobResult(const JobView& job) {
 
 std::string RenderPosition(const JobView& job) {
   if (!job.queue_position) return "";
-  const bool is_running = job.state != JobState::kQueued && job.state != JobState::kSuspended && !job.waiting_reason;
+  const bool is_running =
+      job.state != JobState::kQueued && job.state != JobState::kSuspended && !job.waiting_reason;
   const char* first_position = is_running ? "running" : "waiting";
-  const std::string position = job.queue_position == 0 ? first_position : EscapeHtml(job.queue_position);
+  const std::string position =
+      job.queue_position == 0 ? first_position : EscapeHtml(job.queue_position);
   return job.priority == 0 ? position : fmt::format("{}, priority {}", position, job.priority);
 }
 
@@ -196,10 +199,11 @@ HtmlRow CreateJobRow(const JobView& job) {
 
 std::string RenderPublication(const std::optional<PublicationView>& publication) {
   if (!publication) return "";
-  return fmt::format("{}, version {}{} to {}{}{}", RenderState(publication->state),
-                     publication->version, publication->top_k > 0 ? fmt::format(" with its top {}", publication->top_k) : "",
-                     EscapeHtml(ExpandVersion(publication->location, publication->version)),
-                     publication->error ? ": " : "", EscapeHtml(publication->error));
+  return fmt::format(
+      "{}, version {}{} to {}{}{}", RenderState(publication->state), publication->version,
+      publication->top_k > 0 ? fmt::format(" with its top {}", publication->top_k) : "",
+      EscapeHtml(ExpandVersion(publication->location, publication->version)),
+      publication->error ? ": " : "", EscapeHtml(publication->error));
 }
 
 std::string RenderJob(const JobView& job, const std::vector<JobView>& jobs) {
@@ -220,12 +224,15 @@ std::string RenderWorkers(const JobView& job) {
   std::vector<HtmlRow> rows;
   rows.reserve(job.workers.size());
   for (const WorkerProgress& worker : job.workers) {
-    const double waiting_fraction = worker.waiting_seconds / std::max(worker.measured_seconds, 1e-9);
-    rows.push_back({EscapeHtml(worker.name),
-                    {EscapeHtml(worker.name), EscapeHtml(worker.segments),
-RenderBar(waiting_fraction, fmt::format("{:.0f}% of {}", 100 * waiting_fraction, FormatDuration(worker.measured_seconds))),                     
-                     RenderBar(worker.progress, fmt::format("{:.0f}%", 100 * worker.progress))},
-                    job.IsStraggler(worker) ? "straggler" : ""});
+    const double waiting_fraction =
+        worker.waiting_seconds / std::max(worker.measured_seconds, 1e-9);
+    rows.push_back(
+        {EscapeHtml(worker.name),
+         {EscapeHtml(worker.name), EscapeHtml(worker.segments),
+          RenderBar(waiting_fraction, fmt::format("{:.0f}% of {}", 100 * waiting_fraction,
+                                                  FormatDuration(worker.measured_seconds))),
+          RenderBar(worker.progress, fmt::format("{:.0f}%", 100 * worker.progress))},
+         job.IsStraggler(worker) ? "straggler" : ""});
   }
   return RenderSection("workers", "Workers of " + EscapeHtml(job.job_id),
                        RenderTable("workers", headings, rows));

@@ -38,11 +38,12 @@ VersionHistory CollectVersions(const ClusterOverview& overview, const std::vecto
   for (const JobView& job : jobs) {
     const std::optional<uint64_t> number = job.version ? job.version : job.promoted_version;
     if (job.model != model || !number) continue;
-    history[*number] = {.committed_at_ms = job.version ? std::optional(job.GetEndTimeMs()) : std::nullopt,
-                        .job_id = job.job_id,
-                        .validation = job.progress.validation,
-                        .run_seconds = job.GetRunSeconds(),
-                        .is_promoted = job.promoted_version.has_value()};
+    history[*number] = {
+        .committed_at_ms = job.version ? std::optional(job.GetEndTimeMs()) : std::nullopt,
+        .job_id = job.job_id,
+        .validation = job.progress.validation,
+        .run_seconds = job.GetRunSeconds(),
+        .is_promoted = job.promoted_version.has_value()};
   }
   const Json versions = overview.versions.value(model, Json::array());
   // An older version may still exist, so it must not appear as deleted.
@@ -127,8 +128,11 @@ std::string RenderModelAlerts(const ClusterOverview& overview, const std::vector
         "alert",
         fmt::format("The last job of model {}, {}, failed: {}", RenderQueryLink("model", model),
                     RenderQueryLink("job", job->job_id), EscapeHtml(job->error)) +
-            (overview.versions.contains(model) || !job->candidate_state.empty() ? "" :
-             fmt::format(". If the model is not needed, run <code>dsgd model delete {} --job {}</code>", EscapeHtml(model), EscapeHtml(job->job_id))));
+            (overview.versions.contains(model) || !job->candidate_state.empty()
+                 ? ""
+                 : fmt::format(". If the model is not needed, run <code>dsgd model delete {} --job "
+                               "{}</code>",
+                               EscapeHtml(model), EscapeHtml(job->job_id))));
   }
   for (const JobView& job : jobs) {
     if (job.candidate_state != "available" || !job.is_candidate_readable) continue;

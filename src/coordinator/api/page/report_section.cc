@@ -30,10 +30,12 @@ std::string RenderGroups(const JobView& job) {
   std::vector<HtmlRow> rows;
   for (const GroupMetrics& group : report.groups) {
     const std::string name = EscapeHtml(group.name);
-    rows.push_back({name,
-                    {name, EscapeHtml(job.groups.at(rows.size()).user_count),
-                     group.validation.empty() && !job.HasEnded() ? "" : EscapeHtml(group.validation_user_count), RenderMetrics(group.validation),
-                     RenderMetrics(group.recent_popularity)}});
+    rows.push_back(
+        {name,
+         {name, EscapeHtml(job.groups.at(rows.size()).user_count),
+          group.validation.empty() && !job.HasEnded() ? ""
+                                                      : EscapeHtml(group.validation_user_count),
+          RenderMetrics(group.validation), RenderMetrics(group.recent_popularity)}});
   }
   return RenderTable("groups", headings, rows);
 }
