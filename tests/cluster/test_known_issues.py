@@ -4,10 +4,8 @@ Each test asserts the correct behavior, and is a strict expected failure. Only i
 `check_behavior` raises KnownIssueError, so a failure of the setup still fails the test.
 """
 
-import re
 
 import pytest
-from support.local_cluster import wait_until
 from support.s3_server import run_proxy, s3_server  # noqa: F401
 
 RATINGS = b"user_id,item_id,value\n1,1,3\n1,2,4\n2,1,5\n"
