@@ -213,11 +213,6 @@ def test_an_automatic_retry_keeps_the_entries(directory, start_s3_cluster, s3_se
     assert set(IDS) - set(table.set_index("id")["items"]["other"]) == {"id-1"}
 
 
-class RefusedRetryError(Exception):
-    """The repetition of a publication has failed."""
-
-
-@pytest.mark.xfail(strict=True, raises=RefusedRetryError, reason="a part's write is not fenced")
 def test_a_failed_publication_to_s3_is_repeated_with_a_new_list(
     directory,
     start_s3_cluster,
@@ -236,10 +231,36 @@ def test_a_failed_publication_to_s3_is_repeated_with_a_new_list(
     is_allowed.set()
     path.write_text("id-1\nid-2\n")
     publication = ["model", "publish", "m", root, "--top-k=99", "--exclude-file", path]
-    result = cluster.run(*publication, expected_exit_code=None)
-    if result.returncode == 0:
-        return
-    assert "--exclude-file" in result.stderr and "dsgd model rollback" in result.stderr
-    cluster.run("model", "rollback", "m", "--version=1")
     cluster.run(*publication)
-    raise RefusedRetryError(result.stderr)
+    table_path = f"{s3_server.bucket}/repeated/1/recommendations.parquet"
+    table = pd.read_parquet(table_path, filesystem=s3_server.file_system)
+    assert set(IDS) - set(table.set_index("id")["items"]["other"]) == {"id-1", "id-2"}
+
+
+class RefusedRetryError(Exception):
+    """The repetition of a publication has failed."""
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedRetryError, reason="only a root stages its parts")
+def test_a_failed_publication_to_a_fixed_prefix_is_repeated_with_a_new_list(
+    directory,
+    start_s3_cluster,
+    s3_server,  # noqa: F811
+    tmp_path,
+):
+    path, is_allowed = tmp_path / "ids", threading.Event()
+    path.write_text("id-1\n")
+
+    def deny_rankings(method, request_path):
+        is_denied = "/ranking-" in request_path and not is_allowed.is_set()
+        return make_error_reply(403, "AccessDenied") if is_denied else None
+
+    cluster, prefix = start_s3_cluster(deny_rankings), f"s3://{s3_server.bucket}/fixed"
+    cluster.run(*list_s3_job(directory, path, prefix), expected_exit_code=1)
+    is_allowed.set()
+    path.write_text("id-1\nid-2\n")
+    publication = ["model", "publish", "m", prefix, "--top-k=99", "--exclude-file", path]
+    result = cluster.run(*publication, expected_exit_code=None)
+    if result.returncode != 0:
+        assert "--exclude-file" in result.stderr and "choose a new location" in result.stderr
+        raise RefusedRetryError(result.stderr)

@@ -4,7 +4,6 @@ Each test asserts the correct behavior, and is a strict expected failure. Only i
 `check_behavior` raises KnownIssueError, so a failure of the setup still fails the test.
 """
 
-
 import pytest
 from support.s3_server import run_proxy, s3_server  # noqa: F401
 

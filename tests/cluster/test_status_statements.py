@@ -32,6 +32,9 @@ def test_the_deletion_of_a_model_ends_its_alarm_until_another_job_fails(start_cl
     cluster.run(*failing_job, expected_exit_code=1)
     assert "The last job of" in read_page(cluster)
     cluster.run("model", "delete", "m", "--all")
+    cluster.kill("meta-0")
+    cluster.restart_node("meta-0")
+    cluster.run("model", "list")
     assert "The last job of" not in read_page(cluster)
     assert b'dsgd_model_last_job_failed{model="m"} 0' in cluster.request("meta-0", "/metrics")[1]
     cluster.run(*failing_job, expected_exit_code=1)

@@ -6,12 +6,19 @@
 
 **Cause.** Each attempt read the list again, and a prefix is claimed for one content, because the write of a part cannot be fenced.
 
-**Fix.** Partly. An automatic retry keeps the blobs of the first reading, unless they are lost, the leader changes or the transfer is postponed. A repeated command must read the list again, and is still refused,
-but its error names the cause and the way out: a rollback gives the version a new directory.
-Taking over the claim was rejected. A delayed part of the earlier attempt would join the finished table, with the withdrawn items, and a reader that lists the directory would serve it.
-Staging and copying each part would fence it, at twice the writes of every publication with restrictions, and S3 copies at most 5 GB in one request.
-Aborting the earlier uploads [needs three more permissions](../../design/publishing.md#delayed-writers). Both would burden every night for a failure that loses nothing, so this stays open.
+**Fix.** An automatic retry keeps the blobs of the first reading. A repeated command reads the list again, and under a `{version}` root it revokes the earlier claim.
+A delayed part must not join the finished table, so a part with restrictions is staged, and copied only if its claim still exists. The retry records the revocation, and deletes the claim, the staged parts and the old parts, in that order.
+A revoked list is never used again for that version, since a delayed deletion could hit its parts. As for `latest.json`, a copy that the server has begun must not outlast the retry.
 
-**Cost.** The blobs of the restrictions stay until the transfer ends.
+| Rejected option | Reason |
+|---|---|
+| Take over the claim without staging | A reader would serve the delayed part, with the withdrawn items |
+| Abort the earlier uploads | It [needs three more permissions](../../design/publishing.md#delayed-writers) |
+| Publish the earlier list | It recommends the withdrawn items |
 
-**Test.** `test_an_automatic_retry_keeps_the_entries`. `test_a_failed_publication_to_s3_is_repeated_with_a_new_list` is an expected failure.
+**Cost.** Each such part takes a copy on the server, a look-up and a deletion more. Their time on real S3 was not measured.
+
+**Still refused,** with advice to choose another location or to publish a rollback: a prefix without `{version}`, which may lack the permissions to copy and delete; parts of over 50M recommendations, since S3 copies at most 5 GiB;
+and a failure after `model.json`, since a complete version never changes.
+
+**Tests.** `ChangedRestrictionsTest` delays the first attempt at each operation until each operation of the retry. `test_an_automatic_retry_keeps_the_entries` and `test_a_failed_publication_to_s3_is_repeated_with_a_new_list` use a server.

@@ -13,6 +13,7 @@ namespace dsgd {
 namespace {
 
 constexpr const char* kSummaryPrefix = "catalog/finished/";
+constexpr const char* kDismissalPrefix = "catalog/dismissals/";
 
 std::string GetSummaryKey(uint64_t finish_index) {
   return fmt::format("{}{:020}", kSummaryPrefix, finish_index);
@@ -65,6 +66,10 @@ JobHistory::JobHistory(MetaStore& store, const KeyValueMap& snapshot) : store_(s
     finish_order_.push_back(job.id);
     jobs_[finish_order_.back()] = std::move(job);
   });
+  LoadRecords(snapshot, kDismissalPrefix, [this](const Json& record) {
+    if (const auto job = jobs_.find(record.at("job_id")); job != jobs_.end())
+      job->second.is_dismissed = true;
+  });
   for (size_t index = 0; index + kArchivedJobCount < finish_order_.size(); ++index) {
     jobs_.at(finish_order_[index]).is_archived = false;
   }
@@ -93,6 +98,8 @@ void JobHistory::AddJob(FinishedJob job, std::vector<MetaWrite>& writes) {
   }
   if (finish_order_.size() > kFinishedJobCount) {
     writes.push_back({GetSummaryKey(finished_count_ - finish_order_.size())});
+    if (jobs_.at(finish_order_.front()).is_dismissed)
+      writes.push_back({kDismissalPrefix + finish_order_.front()});
     jobs_.erase(finish_order_.front());
     finish_order_.pop_front();
   }
@@ -103,6 +110,11 @@ void JobHistory::UpdateSummary(const std::string& job_id, const Json& fields,
   FinishedJob& job = jobs_.at(job_id);
   job.status.update(fields);
   writes.push_back(EncodeFinishedJob(job));
+}
+
+void JobHistory::DismissJob(const std::string& job_id, std::vector<MetaWrite>& writes) {
+  if (!std::exchange(jobs_.at(job_id).is_dismissed, true))
+    writes.push_back({kDismissalPrefix + job_id, EncodeRecord({{"job_id", job_id}})});
 }
 
 void JobHistory::ReadStatus(const std::string& job_id, std::function<void(Json)> on_read) const {

@@ -26,6 +26,7 @@ struct FinishedJob {
   std::string request_digest;
   Json status;  // As the release that finished the job encoded its JobStatus.
   bool is_archived = true;
+  bool is_dismissed = false;  // It has failed, but raises no alarm.
   uint64_t finish_index = 0;  // JobHistory sets it.
 };
 
@@ -48,6 +49,8 @@ class JobHistory {
 
   // Replaces the `fields` of the job's summary, and appends that write to `writes` likewise.
   void UpdateSummary(const std::string& job_id, const Json& fields, std::vector<MetaWrite>& writes);
+  // Sets FinishedJob::is_dismissed in a record of its own, so that the summary stays final.
+  void DismissJob(const std::string& job_id, std::vector<MetaWrite>& writes);
 
   // Calls `on_read` with all that is kept of the job's status, after every queued transaction.
   void ReadStatus(const std::string& job_id, std::function<void(Json)> on_read) const;

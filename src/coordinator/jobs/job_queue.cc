@@ -133,9 +133,8 @@ void JobQueue::DismissFailures(const std::string& model) {
   std::vector<MetaWrite> writes;
   for (const auto& [job_id, job] : history_.GetJobs()) {
     if (job.status.at("model") == model && job.status.at("state") == "failed" &&
-        !job.status.contains("is_dismissed") &&
         versions_.GetCandidates().FindCandidate(model, job_id) == nullptr)
-      history_.UpdateSummary(job_id, {{"is_dismissed", true}}, writes);
+      history_.DismissJob(job_id, writes);
   }
   CommitInBatches(context_.store, writes);
 }
@@ -193,6 +192,7 @@ Json JobQueue::DescribeJob(const std::string& job_id) const {
   }
   Json status = finished->second.status;
   status["revision"] = FindRevision(job_id);
+  if (finished->second.is_dismissed) status["is_dismissed"] = true;
   if (status.contains("candidate")) status["candidate"] = DescribeCandidate(finished->second);
   if (transfers_.FindRevision(job_id)) status["publication"] = transfers_.DescribeTransfer(job_id);
   return status;

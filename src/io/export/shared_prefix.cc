@@ -4,6 +4,12 @@
 // it until model.json exists. A delayed write then repeats bytes that are there already.
 // latest.json is the only object that changes. It is copied from a staged object, which Prepare
 // writes and the next attempt deletes, and only if it still has the ETag that Commit has read.
+//
+// Under a root, ranking parts with restrictions are copied from staged objects too, while their
+// claim exists. So a later attempt, whose restrictions may have changed, can revoke that claim.
+#include <algorithm>
+#include <set>
+
 #include "base/error.h"
 #include "io/export/shared_file_output.h"
 #include "io/model_layout.h"
@@ -14,6 +20,14 @@ namespace dsgd {
 namespace {
 
 constexpr const char* kStagedLatestPrefix = ".dsgd-latest-";
+constexpr std::string_view kStagedPartPrefix = ".dsgd-part-";
+// Follows the attempt id in the name of a claim whose ranking parts are staged.
+constexpr std::string_view kRevocableMarker = "-revocable";
+// Replaces the attempt id in the record of a revoked claim. Its ranking label is never used again,
+// since a delayed call may still delete those parts.
+constexpr std::string_view kRevokedMarker = "revoked";
+// S3 copies at most 5 GiB, which allows 100 bytes for each recommendation of a part.
+constexpr uint64_t kMaxStagedRecommendationCount = 50'000'000;
 constexpr const char* kWrongEntityTag = R"("00000000000000000000000000000000")";
 
 class SharedPrefix : public SharedFileOutput {
@@ -34,6 +48,7 @@ class SharedPrefix : public SharedFileOutput {
       Discard();
       root_->RequireAcceptance();
       RequireConditionalCopy();
+      RevokeEarlierClaims();
     }
     if (!ListOwnFiles().contains(kMetadataFileName)) ClaimPrefix();
     if (root_) StageLatest();
@@ -94,7 +109,10 @@ class SharedPrefix : public SharedFileOutput {
     const std::string& directory = root_->GetDirectory();
     for (const StoredEntry& entry : store_.ListEntries(directory, /*is_recursive=*/false)) {
       const std::string path = directory + "/" + entry.relative_path;
-      if (entry.relative_path.starts_with(kStagedLatestPrefix) && path <= GetStagedLatestPath()) {
+      const std::string own_part_prefix = GetStagedPartPath("");
+      if ((entry.relative_path.starts_with(kStagedLatestPrefix) && path <= GetStagedLatestPath()) ||
+          (entry.relative_path.starts_with(kStagedPartPrefix) &&
+           path.substr(0, own_part_prefix.size()) <= own_part_prefix)) {
         RemoveObject(path);
       }
     }
@@ -110,13 +128,32 @@ class SharedPrefix : public SharedFileOutput {
                        publication_.attempt_id);
   }
 
+  std::string GetStagedPartPath(std::string_view name) const {
+    return fmt::format("{}/{}{}-{}", root_->GetDirectory(), kStagedPartPrefix,
+                       publication_.attempt_id, name);
+  }
+
+  bool IsClaimRevocable() const {
+    if (!root_ || publication_.eligibility_id.empty()) return false;
+    const Json& dataset = publication_.metadata.at("dataset");
+    return dataset.at("user_count").get<uint64_t>() / dataset.at("grid_size").get<uint64_t>() *
+               publication_.top_k <=
+           kMaxStagedRecommendationCount;
+  }
+
   // All attempts that write the same bytes share it.
-  std::string GetClaimPrefix() const {
-    return FormatClaimPrefix(RemoveChecksum(publication_.metadata).dump(), GetRankingLabel());
+  std::string GetClaimPrefix(std::string_view ranking_label) const {
+    return FormatClaimPrefix(RemoveChecksum(publication_.metadata).dump(), ranking_label);
+  }
+
+  std::string GetRevocationName(std::string_view ranking_label) const {
+    return fmt::format("{}{}{}", GetClaimPrefix(ranking_label), kRevokedMarker,
+                       root_->GetClaimSuffix());
   }
 
   std::string GetClaimPath() const {
-    return GetPath(GetClaimPrefix() + publication_.attempt_id +
+    return GetPath(GetClaimPrefix(GetRankingLabel()) + publication_.attempt_id +
+                   std::string(IsClaimRevocable() ? kRevocableMarker : "") +
                    (root_ ? root_->GetClaimSuffix() : ""));
   }
 
@@ -124,7 +161,7 @@ class SharedPrefix : public SharedFileOutput {
   FileSizes ListOwnFiles() const {
     FileSizes files = layout_.ListFiles(store_, target_);
     if (!files.contains(kMetadataFileName)) {
-      OutputLayout::RequireUnclaimed(target_, files, GetClaimPrefix());
+      RequireNoOtherClaim(files);
       if (files.empty()) return files;
       if (identity_.digest.empty()) throw MakeUnrecordedFileError(target_, files.begin()->first);
       if (const auto paths = ListForeignPaths(files); !paths.empty()) {
@@ -138,6 +175,69 @@ class SharedPrefix : public SharedFileOutput {
       throw MakeOtherTopKError();
     }
     return files;
+  }
+
+  void RequireNoOtherClaim(FileSizes files) const {
+    for (const std::string& label : ListRevokedLabels(files)) {
+      if (label == GetRankingLabel()) {
+        throw Error(
+            ErrorCode::kConflict,
+            "an unfinished publication to {} with these eligible items was replaced by one with "
+            "others; repeat that one, or publish a new {{version}} from `dsgd model rollback`",
+            target_);
+      }
+      files.erase(GetRevocationName(label));
+    }
+    OutputLayout::RequireUnclaimed(target_, files, GetClaimPrefix(GetRankingLabel()));
+  }
+
+  // Returns "" unless `path` is a claim for this model.json.
+  std::string ParseClaimLabel(const std::string& path) const {
+    if (!path.starts_with(kClaimPrefix)) return "";
+    const size_t offset = GetClaimPrefix("").size() - 1;
+    if (path.size() <= offset) return "";
+    const std::string label = path.substr(offset, path.find('-', offset) - offset);
+    return path.starts_with(GetClaimPrefix(label)) ? label : "";
+  }
+
+  std::set<std::string> ListRevokedLabels(const FileSizes& files) const {
+    std::set<std::string> labels;
+    for (const auto& [path, size] : files) {
+      const std::string label = root_ ? ParseClaimLabel(path) : "";
+      if (!label.empty() && path == GetRevocationName(label)) labels.insert(label);
+    }
+    return labels;
+  }
+
+  // Once a claim and then its staged parts are deleted, neither its parts nor its model.json can
+  // arrive. A claim of the same label that is written later sees the revocation.
+  void RevokeEarlierClaims() {
+    FileSizes files = layout_.ListFiles(store_, target_);
+    if (files.contains(kMetadataFileName) || ListRevokedLabels(files).contains(GetRankingLabel()))
+      return;
+    const std::string suffix = std::string(kRevocableMarker) + root_->GetClaimSuffix();
+    bool has_revoked_claim = false;
+    for (const auto& [path, size] : files) {
+      const std::string label = ParseClaimLabel(path);
+      if (label.empty() || label == GetRankingLabel() || !path.ends_with(suffix) ||
+          path >= GetClaimPrefix(label) + publication_.attempt_id)
+        continue;
+      WriteFile(GetRevocationName(label),
+                MakeTextWriter(FormatMetadataFile(publication_.metadata)));
+      RemoveObject(GetPath(path));
+      has_revoked_claim = true;
+    }
+    if (has_revoked_claim) files = layout_.ListFiles(store_, target_);
+    const std::set<std::string> labels = ListRevokedLabels(files);
+    if (labels.empty() || files.contains(kMetadataFileName)) return;
+    RequireNoOtherClaim(files);
+    Discard();
+    for (const auto& [path, size] : layout_.ListFiles(store_, target_)) {
+      const auto has_label = [&](const std::string& label) {
+        return path.ends_with("-" + label + ".parquet");
+      };
+      if (std::ranges::any_of(labels, has_label)) RemoveObject(GetPath(path));
+    }
   }
 
   // Of two writers that each write a claim and then list, at least one sees the other's.
@@ -203,7 +303,25 @@ class SharedPrefix : public SharedFileOutput {
   }
 
   void WriteFile(const std::string& relative_path, const WriteContent& write_content) override {
-    store_.WriteFile(GetPath(relative_path), write_content);
+    const bool is_ranking_part =
+        relative_path.starts_with(kRecommendationsName) && relative_path.ends_with(".parquet");
+    if (!is_ranking_part || !IsClaimRevocable()) {
+      store_.WriteFile(GetPath(relative_path), write_content);
+      return;
+    }
+    const std::string staged_path =
+        GetStagedPartPath(relative_path.substr(relative_path.find('/') + 1));
+    store_.WriteFile(staged_path, write_content);
+    try {
+      // The repetition of a complete publication has no claim.
+      if (!store_.HasFile(GetClaimPath()) && !ListOwnFiles().contains(kMetadataFileName))
+        throw Error(ErrorCode::kIo, "the claim on {} was revoked", target_);
+      store_.CopyObject(staged_path, GetPath(relative_path), std::nullopt);
+    } catch (const Error&) {
+      store_.RemoveObject(staged_path);
+      throw;
+    }
+    store_.RemoveObject(staged_path);
   }
 
   ObjectStore& store_;
