@@ -22,5 +22,3 @@ def mark_known_issue(reason):
 def check_behavior(is_correct, observation):
     if not is_correct:
         raise KnownIssueError(observation)
-
-
