@@ -381,7 +381,7 @@ void Coordinator::DeleteCandidate(const std::string& model, const std::string& j
                                   Reply reply) {
   state_->RespondFromCatalog(std::move(reply), [&] {
     Json result = {{"model", model}, {"deleted_versions", Json::array()}};
-    if (state_->versions.GetCandidates().DeleteCandidate(model, job_id)) {
+    if (state_->versions.DeleteCandidate(model, job_id)) {
       result["deleted_candidate"] = job_id;
     } else {
       state_->jobs.DescribeJob(job_id);  // Throws for a mistyped id.

@@ -4,6 +4,15 @@ import pytest
 from support.catalog_cluster import JOB
 from support.local_cluster import has_exited, wait_until
 
+REFUSED_JOB = [
+    "submit",
+    *JOB,
+    "--model=m",
+    "--wait",
+    "--validation-fraction=0.1",
+    "--quality-threshold=0.01",
+]
+
 
 def get_state(cluster, name):
     return next(node["state"] for node in cluster.get_status()["nodes"] if node["name"] == name)
@@ -54,23 +63,15 @@ def test_a_paced_replacement_keeps_the_version_of_a_newer_backup(
 def test_the_expiry_of_a_restored_candidate_keeps_its_promotion_in_a_newer_backup(
     create_cluster, tmp_path, is_next_job_refused
 ):
-    refused_job = [
-        "submit",
-        *JOB,
-        "--model=m",
-        "--wait",
-        "--validation-fraction=0.1",
-        "--quality-threshold=0.01",
-    ]
     with create_cluster(meta_count=1, worker_count=3) as cluster:
-        job_id = cluster.run_json(*refused_job, expected_exit_code=None)["job_id"]
+        job_id = cluster.run_json(*REFUSED_JOB, expected_exit_code=None)["job_id"]
         cluster.run("cluster", "backup", "--output", tmp_path / "older")
         digest = cluster.run_json("model", "promote", "m", "--job", job_id)["digest"]
         cluster.run("cluster", "backup", "--output", tmp_path / "newer")
         blob_names = list_blob_names(cluster)
         cluster.run("cluster", "restore", tmp_path / "older")
         if is_next_job_refused:
-            cluster.run(*refused_job, "--seed=2", expected_exit_code=None)
+            cluster.run(*REFUSED_JOB, "--seed=2", expected_exit_code=None)
         else:
             cluster.run_job(2)
         assert job_id not in cluster.run("model", "candidates").stdout
@@ -80,11 +81,15 @@ def test_the_expiry_of_a_restored_candidate_keeps_its_promotion_in_a_newer_backu
         assert cluster.export_digest("m@1") == digest
 
 
+@pytest.mark.parametrize("is_candidate", [False, True], ids=["version", "candidate"])
 def test_a_deleted_version_leaves_no_retained_shard_on_a_worker_that_was_down(
-    create_cluster, tmp_path
+    create_cluster, tmp_path, is_candidate
 ):
     with create_cluster(meta_count=1, worker_count=4) as cluster:
-        cluster.run_job(1)
+        if is_candidate:
+            cluster.run(*REFUSED_JOB, expected_exit_code=None)
+        else:
+            cluster.run_job(1)
         cluster.run("cluster", "backup", "--output", tmp_path / "backup")
         absent_worker = min(cluster.list_worker_blobs()).parents[1].name
         cluster.kill(absent_worker)

@@ -385,6 +385,32 @@ TEST_F(RestorationTest, TrainedPairsReturnWithLateVolumes) {
   EXPECT_EQ(GetRegressionOutcome(id), "passed");
 }
 
+// A backup from before the restoration lists the original shards.
+TEST_F(RestorationTest, ReplacedShardsThatReturnStayUntilTheVersionIsDeleted) {
+  std::map<std::string, SimulatedDisk::Image> images;
+  for (const std::string& name : cluster_.cluster.worker_names)
+    images[name] = cluster_.cluster.nodes.at(name).disk.GetDurableImage();
+  EraseWorkers();
+  ExpectRestoredVersion();
+  ASSERT_NE(GetManifest().at("shard_list_digest"), manifest_.at("digest"));
+  cluster_.cluster.EndTerm({});
+  StopWorkers();
+  for (const auto& [name, image] : images) cluster_.cluster.nodes.at(name).disk.RestoreImage(image);
+  StartWorkers();
+  const auto expect_copy_counts = [&](size_t expected_count) {
+    cluster_.simulator.RunFor(1min);
+    for (const Json& shard : manifest_.at("shards")) {
+      const Digest digest = Digest::ParseHex(shard.at("digest").get<std::string>());
+      EXPECT_EQ(cluster_.cluster.CountDurableCopies(digest), expected_count);
+    }
+  };
+  expect_copy_counts(3);
+  cluster_.Call([](Coordinator& coordinator, const Coordinator::Reply& reply) {
+    coordinator.DeleteVersions("m", 1, 1, reply);
+  });
+  expect_copy_counts(0);
+}
+
 TEST_F(RestorationTest, AReaderDoesNotWaitForTheBackoffOfAnEndedOutage) {
   fs::rename(root_ + "/1", root_ + "/unmounted");
   EraseWorkers();

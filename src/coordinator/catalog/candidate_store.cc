@@ -1,6 +1,6 @@
 #include "coordinator/catalog/candidate_store.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 #include <utility>
@@ -41,8 +41,7 @@ Candidate DecodeCandidate(const Json& record) {
 
 }  // namespace
 
-CandidateStore::CandidateStore(MetaStore& store, BlobDirectory& blobs, const KeyValueMap& snapshot)
-    : store_(store), blobs_(blobs) {
+CandidateStore::CandidateStore(BlobDirectory& blobs, const KeyValueMap& snapshot) : blobs_(blobs) {
   LoadRecords(snapshot, kCandidatePrefix,
               [this](const Json& record) { InsertCandidate(DecodeCandidate(record)); });
   // Their repairs then make retained copies of retained blobs.
@@ -75,14 +74,6 @@ bool CandidateStore::EraseCandidate(const std::string& model) {
   const std::vector<Digest> digests = entry->second.candidate.version.ListBlobs();
   entries_.erase(entry);
   if (blobs_.MayHaveRetainedCopies(digests)) blobs_.KeepRetainedBlobs(digests);
-  return true;
-}
-
-bool CandidateStore::DeleteCandidate(const std::string& model, const std::string& job_id) {
-  if (FindCandidate(model, job_id) == nullptr) return false;
-  entries_.erase(model);
-  store_.Commit({{kCandidatePrefix + model}},
-                [job_id] { spdlog::info("deleted the candidate of {}", job_id); });
   return true;
 }
 

@@ -29,7 +29,7 @@ struct Candidate {
 // and the caller commits `writes` before it returns to the loop.
 class CandidateStore {
  public:
-  CandidateStore(MetaStore& store, BlobDirectory& blobs, const KeyValueMap& snapshot);
+  CandidateStore(BlobDirectory& blobs, const KeyValueMap& snapshot);
 
   // Returns null unless the model's candidate is that of `job_id`.
   const Candidate* FindCandidate(const std::string& model, const std::string& job_id) const;
@@ -37,9 +37,6 @@ class CandidateStore {
   // Replaces the model's candidate. The blobs of `candidate` are durable.
   void AddCandidate(Candidate candidate, std::vector<MetaWrite>& writes);
   void ExpireCandidate(const std::string& model, std::vector<MetaWrite>& writes);
-  // Unlike an expiry, it also frees retained copies. Returns false, and changes nothing, where
-  // FindCandidate returns null.
-  bool DeleteCandidate(const std::string& model, const std::string& job_id);
 
   // Returns the entries of `dsgd model candidates`, by the model's name.
   Json ListCandidates() const;
@@ -58,7 +55,6 @@ class CandidateStore {
   void InsertCandidate(Candidate candidate);
   bool EraseCandidate(const std::string& model);  // Returns false if the model has none.
 
-  MetaStore& store_;
   BlobDirectory& blobs_;
   std::map<std::string, Entry> entries_;  // By model.
 };

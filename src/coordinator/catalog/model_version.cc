@@ -67,6 +67,7 @@ Json ModelVersion::ToManifest() const {
   Json record = ToSummary();
   record.erase("options");
   record.update({{"metadata", metadata_text}, {"known_items", known_items}, {"shards", shards}});
+  if (!replaced_shards.empty()) record["replaced_shards"] = replaced_shards;
   return record;
 }
 
@@ -91,6 +92,7 @@ ModelVersion ModelVersion::FromManifest(const Json& record) {
   version.metadata_text = record.at("metadata");
   version.known_items = record.value("known_items", KnownItems());
   record.at("shards").get_to(version.shards);
+  version.replaced_shards = record.value("replaced_shards", std::vector<Digest>());
   return version;
 }
 

@@ -39,6 +39,9 @@ struct ModelVersion {
   std::vector<Digest> shards;
   // After an import or ReplaceShards: ComputeModelDigest(shards), which otherwise is `digest`.
   std::optional<std::string> imported_shard_digest;
+  // Those that ReplaceShards has replaced. An earlier backup lists them, and their disks may
+  // return.
+  std::vector<Digest> replaced_shards;
   int64_t committed_at_ms = 0;
   // Lower versions are retired from this one's commit on: only existing leases can read them.
   uint64_t first_retained_number = 1;

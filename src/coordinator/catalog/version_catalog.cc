@@ -65,18 +65,18 @@ MetaWrite EncodeSummary(const ModelVersion& version) {
   return {GetVersionSummaryKey(version.model, version.number), EncodeRecord(version.ToSummary())};
 }
 
-std::string GetReleasedBlobKey(const VersionId& version) {
-  return fmt::format("{}{}/{:020}", kReleasedBlobPrefix, version.first, version.second);
+// `owner` has the `model` and the `version`, and the `job_id` of a candidate.
+std::string GetReleasedBlobKey(const Json& owner) {
+  return fmt::format("{}{}/{:020}{}", kReleasedBlobPrefix, owner.at("model").get<std::string>(),
+                     owner.at("version").get<uint64_t>(), owner.value("job_id", ""));
 }
 
-MetaWrite EncodeReleasedBlobs(const VersionId& version, const std::vector<Digest>& digests,
+MetaWrite EncodeReleasedBlobs(Json owner, const std::vector<Digest>& digests,
                               uint64_t version_floor) {
-  Json blobs = Json::array();
-  for (const Digest& digest : digests) blobs.push_back(digest.ToHex());
-  return {GetReleasedBlobKey(version), EncodeRecord({{"model", version.first},
-                                                     {"version", version.second},
-                                                     {"version_floor", version_floor},
-                                                     {"blobs", std::move(blobs)}})};
+  const std::string key = GetReleasedBlobKey(owner);
+  owner.update({{"version_floor", version_floor}, {"blobs", Json::array()}});
+  for (const Digest& digest : digests) owner["blobs"].push_back(digest.ToHex());
+  return {key, EncodeRecord(std::move(owner))};
 }
 
 MetaWrite EncodeManifest(const ModelVersion& version) {
@@ -116,7 +116,7 @@ VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory&
       blobs_(blobs),
       version_floor_(CatalogIdentity::Read(snapshot).version_floor),
       deleted_rollbacks_(snapshot),
-      candidates_(store, blobs, snapshot) {
+      candidates_(blobs, snapshot) {
   for (const std::string& key : ListRequiredKeys(snapshot, {})) {
     if (!snapshot.contains(key)) throw MakeMissingRecordError(key);
   }
@@ -140,8 +140,7 @@ VersionCatalog::VersionCatalog(EventLoop& loop, MetaStore& store, BlobDirectory&
   LoadRecords(snapshot, kReleasedBlobPrefix, [&](const Json& record) {
     // The writes that were lost since may include a version with the same blobs.
     if (record.at("version_floor") != version_floor_)
-      return outdated_releases.push_back({GetReleasedBlobKey(
-          {record.at("model").get<std::string>(), record.at("version").get<uint64_t>()})});
+      return outdated_releases.push_back({GetReleasedBlobKey(record)});
     blobs_.ReleaseRetainedBlobs(ParseDigests(record.at("blobs").get<std::vector<std::string>>()));
   });
   CommitInBatches(store_, outdated_releases);
@@ -269,6 +268,23 @@ const ModelVersion& VersionCatalog::PromoteCandidate(const Candidate& candidate,
   return AddVersion(std::move(version), candidate.keep_versions, writes);
 }
 
+bool VersionCatalog::DeleteCandidate(const std::string& model, const std::string& job_id) {
+  const Candidate* candidate = candidates_.FindCandidate(model, job_id);
+  if (candidate == nullptr) return false;
+  std::vector<MetaWrite> writes;
+  const std::vector<Digest> digests = candidate->version.ListBlobs();
+  if (std::cmp_less_equal(candidate->version.committed_at_ms, version_floor_) ||
+      blobs_.MayHaveRetainedCopies(digests)) {
+    blobs_.ReleaseRetainedBlobs(digests);
+    writes.push_back(EncodeReleasedBlobs({{"model", model}, {"version", 0}, {"job_id", job_id}},
+                                         digests, version_floor_));
+  }
+  candidates_.ExpireCandidate(model, writes);
+  store_.Commit(std::move(writes),
+                [job_id] { spdlog::info("deleted the candidate of {}", job_id); });
+  return true;
+}
+
 const ModelVersion* VersionCatalog::FindPromotedVersion(const std::string& model,
                                                         const std::string& job_id) const {
   for (const uint64_t number : ListNumbers(model)) {
@@ -281,6 +297,10 @@ const ModelVersion* VersionCatalog::FindPromotedVersion(const std::string& model
 void VersionCatalog::ReplaceShards(const VersionId& id, std::vector<Digest> shards) {
   ModelVersion version = *FindPinnedVersion(id.first, id.second);
   version.imported_shard_digest = ComputeModelDigest(shards).ToHex();
+  std::set<Digest> replaced_shards(version.shards.begin(), version.shards.end());
+  replaced_shards.insert(version.replaced_shards.begin(), version.replaced_shards.end());
+  for (const Digest& shard : shards) replaced_shards.erase(shard);
+  version.replaced_shards.assign(replaced_shards.begin(), replaced_shards.end());
   version.shards = std::move(shards);
   store_.Commit({EncodeManifest(version), EncodeSummary(version)},
                 [id] { spdlog::info("restored model {} version {}", id.first, id.second); });
@@ -305,6 +325,7 @@ Json VersionCatalog::RollBack(const std::string& model, uint64_t number,
   RequireDurableBlobs(copy.shards, fmt::format("roll back to {}@{}", model, number),
                       has_heard_all_workers);
   copy.is_promoted = false;
+  copy.replaced_shards.clear();
   copy.rolled_back_to = number;
   copy.request_id = request_id;
   std::vector<MetaWrite> writes;
@@ -545,6 +566,8 @@ const ModelVersion& VersionCatalog::InsertVersion(ModelVersion version) {
   entry.pair_reference =
       blobs_.AddVersionReference(version.known_items.ListBlobs(), version.committed_at_ms,
                                  /*is_optional=*/version.imported_shard_digest.has_value());
+  entry.replaced_shard_reference = blobs_.AddVersionReference(
+      version.replaced_shards, /*committed_at_ms=*/0, /*is_optional=*/true);
   version.options_text = version.ReadOptions().dump();
   entry.version = std::move(version);
   return entry.version;
@@ -574,7 +597,8 @@ void VersionCatalog::DeleteExpiredRecords() {
     }
     writes.push_back({GetVersionSummaryKey(version.first, version.second)});
     writes.push_back({GetVersionKey(version.first, version.second)});
-    const std::vector<Digest> digests = deleted.ListBlobs();
+    std::vector<Digest> digests = deleted.ListBlobs();
+    std::ranges::copy(deleted.replaced_shards, std::back_inserter(digests));
     deleted_blob_count += digests.size();
     const bool is_release_outdated =
         models_.at(version.first).at(version.second).is_release_outdated;
@@ -582,7 +606,8 @@ void VersionCatalog::DeleteExpiredRecords() {
     if ((version.second <= version_floor_ || blobs_.MayHaveRetainedCopies(digests)) &&
         !is_release_outdated) {
       blobs_.ReleaseRetainedBlobs(digests);
-      writes.push_back(EncodeReleasedBlobs(version, digests, version_floor_));
+      writes.push_back(EncodeReleasedBlobs({{"model", version.first}, {"version", version.second}},
+                                           digests, version_floor_));
     }
     manifest_errors_.erase(version);
     models_.at(version.first).erase(version.second);

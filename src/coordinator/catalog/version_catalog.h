@@ -89,6 +89,9 @@ class VersionCatalog {
   // As AddVersion, which destroys `candidate`. Throws as RollBack does if its blobs lack copies.
   const ModelVersion& PromoteCandidate(const Candidate& candidate, bool has_heard_all_workers,
                                        std::vector<MetaWrite>& writes);
+  // Unlike an expiry, it also frees retained copies. Returns false, and changes nothing, unless the
+  // model's candidate is that of `job_id`.
+  bool DeleteCandidate(const std::string& model, const std::string& job_id);
   // Returns the version that was the candidate of `job_id`, or null if it is deleted or never was.
   const ModelVersion* FindPromotedVersion(const std::string& model,
                                           const std::string& job_id) const;
@@ -142,6 +145,7 @@ class VersionCatalog {
     bool has_summary = false;  // Releases before 0.4.0 stored none.
     ReleaseHandle reference;   // Null until the manifest is read.
     ReleaseHandle pair_reference;
+    ReleaseHandle replaced_shard_reference;
     // It may have been retired before a loss of writes, which included a version with its blobs.
     bool is_release_outdated = false;
     ReleaseHandle deletion_suspension;  // Set if the stored shard list is damaged.
