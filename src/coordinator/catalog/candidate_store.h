@@ -33,6 +33,7 @@ class CandidateStore {
 
   // Returns null unless the model's candidate is that of `job_id`.
   const Candidate* FindCandidate(const std::string& model, const std::string& job_id) const;
+  bool HasCandidate(const std::string& model) const { return entries_.contains(model); }
 
   // Replaces the model's candidate. The blobs of `candidate` are durable.
   void AddCandidate(Candidate candidate, std::vector<MetaWrite>& writes);

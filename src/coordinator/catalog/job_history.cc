@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
 #include <utility>
 
 #include "base/error.h"
@@ -67,8 +68,7 @@ JobHistory::JobHistory(MetaStore& store, const KeyValueMap& snapshot) : store_(s
     jobs_[finish_order_.back()] = std::move(job);
   });
   LoadRecords(snapshot, kDismissalPrefix, [this](const Json& record) {
-    if (const auto job = jobs_.find(record.at("job_id")); job != jobs_.end())
-      job->second.is_dismissed = true;
+    dismissed_indexes_[record.at("model")] = record.at("finish_index");
   });
   for (size_t index = 0; index + kArchivedJobCount < finish_order_.size(); ++index) {
     jobs_.at(finish_order_[index]).is_archived = false;
@@ -98,8 +98,12 @@ void JobHistory::AddJob(FinishedJob job, std::vector<MetaWrite>& writes) {
   }
   if (finish_order_.size() > kFinishedJobCount) {
     writes.push_back({GetSummaryKey(finished_count_ - finish_order_.size())});
-    if (jobs_.at(finish_order_.front()).is_dismissed)
-      writes.push_back({kDismissalPrefix + finish_order_.front()});
+    const FinishedJob& oldest = jobs_.at(finish_order_.front());
+    const auto dismissal = dismissed_indexes_.find(oldest.status.at("model"));
+    if (dismissal != dismissed_indexes_.end() && dismissal->second <= oldest.finish_index) {
+      writes.push_back({kDismissalPrefix + dismissal->first});
+      dismissed_indexes_.erase(dismissal);
+    }
     jobs_.erase(finish_order_.front());
     finish_order_.pop_front();
   }
@@ -112,9 +116,21 @@ void JobHistory::UpdateSummary(const std::string& job_id, const Json& fields,
   writes.push_back(EncodeFinishedJob(job));
 }
 
-void JobHistory::DismissJob(const std::string& job_id, std::vector<MetaWrite>& writes) {
-  if (!std::exchange(jobs_.at(job_id).is_dismissed, true))
-    writes.push_back({kDismissalPrefix + job_id, EncodeRecord({{"job_id", job_id}})});
+void JobHistory::DismissFailures(const std::string& model) {
+  for (const std::string& job_id : finish_order_ | std::views::reverse) {
+    const FinishedJob& job = jobs_.at(job_id);
+    if (job.status.at("model") != model || job.status.at("state") != "failed") continue;
+    if (IsDismissed(job)) return;
+    dismissed_indexes_[model] = job.finish_index;
+    const Json record = {{"model", model}, {"finish_index", job.finish_index}};
+    return store_.Commit({{kDismissalPrefix + model, EncodeRecord(record)}}, [] {});
+  }
+}
+
+bool JobHistory::IsDismissed(const FinishedJob& job) const {
+  const auto dismissal = dismissed_indexes_.find(job.status.at("model"));
+  return dismissal != dismissed_indexes_.end() && job.finish_index <= dismissal->second &&
+         job.status.at("state") == "failed";
 }
 
 void JobHistory::ReadStatus(const std::string& job_id, std::function<void(Json)> on_read) const {

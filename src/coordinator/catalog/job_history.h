@@ -26,7 +26,6 @@ struct FinishedJob {
   std::string request_digest;
   Json status;  // As the release that finished the job encoded its JobStatus.
   bool is_archived = true;
-  bool is_dismissed = false;  // It has failed, but raises no alarm.
   uint64_t finish_index = 0;  // JobHistory sets it.
 };
 
@@ -49,8 +48,11 @@ class JobHistory {
 
   // Replaces the `fields` of the job's summary, and appends that write to `writes` likewise.
   void UpdateSummary(const std::string& job_id, const Json& fields, std::vector<MetaWrite>& writes);
-  // Sets FinishedJob::is_dismissed in a record of its own, so that the summary stays final.
-  void DismissJob(const std::string& job_id, std::vector<MetaWrite>& writes);
+
+  // Makes IsDismissed true for the jobs of `model` that have failed so far. Their records stay
+  // final.
+  void DismissFailures(const std::string& model);
+  bool IsDismissed(const FinishedJob& job) const;
 
   // Calls `on_read` with all that is kept of the job's status, after every queued transaction.
   void ReadStatus(const std::string& job_id, std::function<void(Json)> on_read) const;
@@ -60,6 +62,7 @@ class JobHistory {
   std::map<std::string, FinishedJob> jobs_;
   std::deque<std::string> finish_order_;
   uint64_t finished_count_ = 0;
+  std::map<std::string, uint64_t> dismissed_indexes_;  // By model: the last finish_index.
   // The whole status of the last job that finished in this term, which all its waiters ask for.
   Json newest_status_;
 };

@@ -129,14 +129,8 @@ void JobQueue::Cancel(const std::string& job_id) {
 }
 
 void JobQueue::DismissFailures(const std::string& model) {
-  if (versions_.FindNewest(model) != nullptr) return;
-  std::vector<MetaWrite> writes;
-  for (const auto& [job_id, job] : history_.GetJobs()) {
-    if (job.status.at("model") == model && job.status.at("state") == "failed" &&
-        versions_.GetCandidates().FindCandidate(model, job_id) == nullptr)
-      history_.DismissJob(job_id, writes);
-  }
-  CommitInBatches(context_.store, writes);
+  if (versions_.FindNewest(model) == nullptr && !versions_.GetCandidates().HasCandidate(model))
+    history_.DismissFailures(model);
 }
 
 // The version, its publication, the candidate's end and the job's record are one transaction.
@@ -192,7 +186,7 @@ Json JobQueue::DescribeJob(const std::string& job_id) const {
   }
   Json status = finished->second.status;
   status["revision"] = FindRevision(job_id);
-  if (finished->second.is_dismissed) status["is_dismissed"] = true;
+  if (history_.IsDismissed(finished->second)) status["is_dismissed"] = true;
   if (status.contains("candidate")) status["candidate"] = DescribeCandidate(finished->second);
   if (transfers_.FindRevision(job_id)) status["publication"] = transfers_.DescribeTransfer(job_id);
   return status;

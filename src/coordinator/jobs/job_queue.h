@@ -42,8 +42,8 @@ class JobQueue {
   // Throws kConflict if the job has committed. Cancelling a failed job does nothing.
   void Cancel(const std::string& job_id);
 
-  // If `model` has no version, its failed jobs so far raise no alarm any longer. Call it after an
-  // operator has deleted or cancelled something of that model.
+  // If `model` has no version or candidate, its failed jobs so far raise no alarm any longer. Call
+  // it after an operator has deleted or cancelled something of that model.
   void DismissFailures(const std::string& model);
 
   // Commits the job's candidate as the job would have, and returns the reply in docs/http-api.md. A
