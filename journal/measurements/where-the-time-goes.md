@@ -249,3 +249,50 @@ Eight workers of four threads on 32 idle cores, with `bench/nightly_job.py` on `
 | 100M ratings, s | 9.4, 9.5, 9.5 | 9.9, 9.9, 9.5 |
 
 The night takes 0.91 of the time, which **misses the aim of two thirds**. Ratings took up to 5% longer, which was not examined. The lower recall came from [the trend exponent](../bugs/model/lowest-exponent-loses-recall.md).
+
+## The night of 750M users
+
+**Questions.** Does the largest night finish, and where does its time go? Does it give the same bits with two crashes and a pause, and at what cost? Only 128 machines have its 107M items and its spares.
+
+Commit aaf32174, 128 workers of 8 cores and five meta nodes. The command is that of [the brief's night](#the-briefs-night), with `users=750000000,items=100000000` and seed 337: 50.7B pairs of 749M users. Each figure is one run.
+**These machines were fast and calm,** with at most 3% of steal. Release 0.6.0 did not run on them, so its 367 and 582 s for the cold job do not compare.
+
+| Job | Seconds | Ingest | Training | Commit | NDCG@10 | Peak GB |
+|---|---|---|---|---|---|---|
+| Cold | 144 | 93 | 49 | 2.7 | .0097 | 17.2 |
+| **The next night** | **106** | 49 | 57 | 0.3 | .0095 | 19.3 |
+| A night with two crashes and a pause | 230 | 131 | 95 | 4.0 | The cold job's digest | 19.9 |
+
+The recent chart has an NDCG@10 of .0060, and the model 0.78 to 2.2 times its market's chart, on small samples. Both jobs chose the trend exponent 0, and recommended no new item.
+
+The limits of the night add up to 37 s, so **it takes three times its limit**. Network is the kernel's time and the tunnels'.
+
+| Phase | Seconds | Limit | 50% | 90% | Last | Compute | Network | Steal | Link | Disk | Wait | GB received | Why the last was last |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Read the new day and the cache | 9.0 | 1.3 | 4.7 | 5.9 | 9.0 | 20 | 40 | 0 | 30 | 1 | 8 | 0.53 | Not shown by its counters |
+| Merge | 6.6 | 1.3 | 3.2 | 4.4 | 6.5 | 63 | 5 | 0 | 0 | 0 | 31 | 0 | The same machine: 2.4 s in the kernel |
+| Offer item ids | 1.7 | 0.5 | 1.0 | 1.3 | 1.6 | 53 | 18 | 1 | 16 | 0 | 13 | 0.21 | It computes 1.7 times as long |
+| Drop rare items | 1.2 | | 0.5 | 0.8 | 1.1 | 57 | 1 | 0 | 0 | 0 | 42 | 0 | The same machine |
+| Move users | 4.5 | 0.5 | 0.4 | 0.9 | 1.6 | 8 | 10 | 0 | 41 | 0 | 40 | 0.19 | More users to send |
+| List items | 3.1 | 0.6 | 0.0 | 0.5 | 3.0 | 9 | 4 | 0 | 0 | 0 | 87 | 0.02 | More work: the items of moved users |
+| Build stripes, and send their blocks | 6.8 | 2.4 | 3.7 | 5.0 | 6.6 | 32 | 18 | 1 | 19 | 0 | 29 | 0.95 | It computes 1.6 times as long |
+| Copies to standbys | 12.1 | 6.1 | 8.3 | 10.2 | 12.1 | 9 | 36 | 0 | 43 | 0 | 12 | 2.44 | Its links |
+| Initialization | 0.9 | 0.5 | 0.7 | 0.9 | 1.2 | 36 | 15 | 0 | 2 | 22 | 25 | 0 | Late; nobody waited |
+| User epoch 1 | 4.1 | 2.0 | 3.4 | 4.2 | 5.2 | 47 | 23 | 1 | 11 | 8 | 10 | 0.21 | Late |
+| Item epoch 2 | 10.5 | 3.4 | 9.5 | 9.9 | 10.5 | 40 | 18 | 0 | 30 | 0 | 11 | 1.37 | All end together |
+| User epoch 3 | 8.9 | 3.2 | 8.2 | 9.2 | 10.9 | 43 | 18 | 2 | 25 | 0 | 12 | 1.29 | Late |
+| Item epoch 4 | 18.7 | 10.4 | 17.6 | 18.3 | 18.7 | 29 | 24 | 0 | 39 | 0 | 8 | 4.17 | All end together |
+| User epoch 5 | 6.8 | 2.2 | 4.7 | 5.9 | 7.0 | 53 | 15 | 1 | 10 | 0 | 20 | 0.42 | It computes 1.4 times as long |
+| Write the shards | 1.9 | 2.7 | 1.6 | 1.8 | 1.9 | 16 | 23 | 0 | 0 | 44 | 16 | 0 | No tail |
+
+Validation, the rotation and the short rounds take the other 10 s. The last item epoch and the copies are bound by their bytes, at 220 to 290 MB/s per worker.
+
+**The night with faults has the right bits, and misses its aim of 20%.** The disks hold only two versions, so it repeated the cold job's window from the night's cache, without a warm start or a baseline.
+It started once the older version had been deleted and the caches had been copied, which took 48 s. Both crashed workers stayed down.
+
+| Fault | What followed | Cost |
+|---|---|---|
+| A crash after the read | A spare took the slot after 6 s, and received the cache's copy of 4.7 GB from one host, at 80 MB/s. That host was then replaced for slowness | 82 s |
+| A crash in the first item epoch, and a pause of 30 s from 11 s later | The six repairs ended 29 s after the pause began. The worker that had returned then got replicas again, for which the last item epoch waited | 38 s |
+
+On 8 such machines with a sixteenth of the log, a clean night took 56 s. With a restart in ingest (5 s), a crash and a pause that left one segment with one replica, it took 95 s, also with the cold job's digest.
