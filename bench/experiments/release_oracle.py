@@ -4,6 +4,10 @@
 It prints how many new items such lists have (journal/bugs/model/no-new-releases.md). The constants
 are those of src/io/synthetic/daily_log.cc. A user has not played an item with the probability that
 DRAW_COUNT draws of a window miss it.
+
+It also multiplies the new items' probabilities until they have a quarter of the overall NDCG@10.
+No ranking reaches that goal with a smaller loss of expected DCG, since the factor is its Lagrange
+multiplier.
 """
 
 from __future__ import annotations
@@ -20,6 +24,7 @@ LOCAL_SHARES = np.tile([77, 128, 179, 243], 4) / 256
 MARKET_SHARES = np.arange(1, 17) ** -1.5 / (np.arange(1, 17) ** -1.5).sum()
 RELEASE_SHARE = 51 / 256
 DEPTH_SHARES = {0: 1 / 8, 2: 1 / 8, 4: 1 / 8, 6: 1 / 8, 8: 1 / 2}
+DAILY_PAIR_COUNT = 4  # Of a user with held-out pairs.
 LEAF_SHARES = (1 / 2, 1 / 4, 1 / 8, 1 / 8)
 
 
@@ -67,21 +72,36 @@ def list_candidates(item_count: int, generator: np.random.Generator) -> pd.DataF
     return items[is_unplayed]
 
 
-def rank_items(items: pd.DataFrame) -> pd.DataFrame:
-    top = items.nlargest(10, "probability")
+def rank_items(items: pd.DataFrame, new_item_factor: float) -> pd.DataFrame:
+    scores = items.probability.to_numpy() * np.where(items.is_new, new_item_factor, 1)
+    top = items.iloc[np.argsort(-scores)[:10]]
     return top.assign(gain=top.probability / np.log2(np.arange(10) + 2))
+
+
+def estimate_new_item_ratio(lists: pd.DataFrame) -> float:
+    """Returns the NDCG@10 of new items over the overall one. A user has at most one new pair."""
+    new_pair_share = RELEASE_SHARE * compute_rank_probabilities(60)[NEW_ITEM_AGES].sum()
+    ideal_gain = (1 / np.log2(np.arange(DAILY_PAIR_COUNT) + 2)).sum()
+    new_ndcg = lists.gain[lists.is_new].sum() / new_pair_share
+    return float(new_ndcg / (DAILY_PAIR_COUNT * lists.gain.sum() / ideal_gain))
 
 
 def main() -> None:
     generator = np.random.default_rng(0)
     for item_count in ITEM_COUNTS:
         users = [list_candidates(item_count, generator) for _ in range(USER_COUNT)]
-        lists = pd.concat(map(rank_items, users))
-        old_lists = pd.concat(rank_items(items[~items.is_new]) for items in users)
-        print(
-            f"{item_count} items: {lists.is_new.mean():.1%} of the entries are new, and add "
-            f"{lists.gain.sum() / old_lists.gain.sum() - 1:.2%} to the expected DCG"
-        )
+        old_gain = pd.concat(rank_items(items, 0) for items in users).gain.sum()
+        for factor in 1.1 ** np.arange(100):
+            lists = pd.concat(rank_items(items, factor) for items in users)
+            ratio = estimate_new_item_ratio(lists)
+            if factor == 1 or ratio >= 0.25:
+                print(
+                    f"{item_count} items, factor {factor:.1f}: {lists.is_new.mean():.1%} of the "
+                    f"entries are new, add {lists.gain.sum() / old_gain - 1:.2%} to the expected "
+                    f"DCG, and have {ratio:.2f} of the overall NDCG@10"
+                )
+            if ratio >= 0.25:
+                break
 
 
 if __name__ == "__main__":

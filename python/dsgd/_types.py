@@ -135,7 +135,7 @@ class GroupStatus(SliceMetrics):
     name: str
     training_count: int
     newest_user_count: int
-    held_out: NotRequired[dict[str, int]]
+    held_out: NotRequired[dict[str, int | list[int]]]
     validation_user_count: NotRequired[int]
     standard_error: NotRequired[float]
     recent_popularity: NotRequired[dict[str, float]]

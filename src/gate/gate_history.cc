@@ -25,6 +25,10 @@ constexpr Figure SliceRecord::* kSliceFields[] = {&SliceRecord::metric,
                                                   &SliceRecord::known_pair_share,
                                                   &SliceRecord::newest_user_count,
                                                   &SliceRecord::trained_user_count,
+                                                  &SliceRecord::repeat_ratio,
+                                                  &SliceRecord::top_pair_share,
+                                                  &SliceRecord::new_item_share,
+                                                  &SliceRecord::surged_item_share,
                                                   &SliceRecord::vanished_item_share};
 
 Figure FindMetric(const Metrics& metrics, const char* name) {
@@ -37,10 +41,16 @@ void SetKnownPairs(const HeldOutCounts& counts, const TimeWindow& window, SliceR
   const double count = known_count + static_cast<double>(counts.unknown_pair_count);
   slice.known_pair_rate = known_count / CountHeldOutDays(window);
   slice.known_pair_share = count > 0 ? known_count / count : 1;
-  if (counts.popular_item_count > 0) {
-    slice.vanished_item_share = static_cast<double>(counts.vanished_item_count) /
-                                static_cast<double>(counts.popular_item_count);
-  }
+  const ItemTurnover& items = counts.items;
+  const auto compute_share = [&](uint64_t part, uint64_t total) {
+    return total > 0 ? Figure(static_cast<double>(part) / static_cast<double>(total)) : Figure();
+  };
+  if (items.active_count == 0) return;
+  slice.repeat_ratio = compute_share(counts.repeated_pair_count, counts.known_pair_count);
+  slice.top_pair_share = compute_share(items.top_pair_count, counts.known_pair_count);
+  slice.new_item_share = compute_share(items.new_count, items.active_count);
+  slice.surged_item_share = compute_share(items.surged_count, items.active_count);
+  slice.vanished_item_share = compute_share(items.vanished_count, items.popular_count);
 }
 
 // Of two middle values it returns the worse one, so that one unusual night refuses no later one.
@@ -80,11 +90,11 @@ SliceRecord ComputeSliceBaseline(const GateHistory& history, const ValidationMet
       if (record.groups.contains(*name)) return record.groups.at(*name).*field;
       return is_activity && record.all_users.*field ? Figure(0) : std::nullopt;
     };
-    if (field != &SliceRecord::vanished_item_share) {
+    if (field != &SliceRecord::new_item_share && field != &SliceRecord::surged_item_share &&
+        field != &SliceRecord::vanished_item_share) {
       baseline.*field = ComputeLevel(history, !is_error, get_figure);
       continue;
     }
-    // Items that were removed from the catalog stay vanished until they leave the window.
     for (const VersionRecord& record : history)
       baseline.*field = std::max(baseline.*field, get_figure(record));
   }

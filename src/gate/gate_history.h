@@ -26,8 +26,14 @@ struct SliceRecord {
   std::optional<double> known_pair_rate;
   std::optional<double> known_pair_share;
   std::optional<double> newest_user_count;
-  std::optional<double> trained_user_count;   // Only with groups.
-  std::optional<double> vanished_item_share;  // Of the popular items. A baseline has the maximum.
+  std::optional<double> trained_user_count;  // Only with groups.
+  std::optional<double> repeat_ratio;        // The repeated held-out pairs per known one.
+  // See ItemTurnover. A baseline has the maximum of the last three, since releases follow the week,
+  // and removed items stay vanished until they leave the window.
+  std::optional<double> top_pair_share;
+  std::optional<double> new_item_share;
+  std::optional<double> surged_item_share;
+  std::optional<double> vanished_item_share;
 };
 
 // Jobs whose methods are equal record comparable figures.

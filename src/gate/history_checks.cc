@@ -10,6 +10,7 @@
 #include "gate/check_results.h"
 #include "gate/empty_days.h"
 #include "gate/metric_checks.h"
+#include "gate/turnover_check.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd {
@@ -18,8 +19,9 @@ namespace {
 constexpr double kMinUserCount = 30;  // The noise is itself too uncertain on fewer.
 // No release or launch takes the known pairs of all users below this share of their usual share.
 constexpr double kMinKnownShareRatio = 0.4;
-// The threshold of unknown_rows if as large a share of the popular items has vanished.
-constexpr double kMaxRenamedShare = 0.05;
+constexpr double kMinRepeatRatio = 0.1;  // Rarer repeats may be those of a few items or users.
+// An RMSE is mostly the ratings' own noise, so it moves less than a recall.
+constexpr double kMaxErrorRise = 0.1;
 // The version's metric as a share of that of a sampled holdout, unless the history has one.
 constexpr double kDefaultVersionShare = 0.9;
 // What a day of age costs a version's metric, besides the turnover of the items.
@@ -29,16 +31,6 @@ constexpr double kMetricTurnoverExponent = 0.25;
 constexpr const char* kNoHistoryReason =
     "no recent version with this validation method has the data";
 constexpr const char* kAdvice = "check the newest rows of the input";
-
-struct Slice {
-  std::string name_suffix;
-  std::string subject;  // For messages.
-  double noise_multiple = 0;
-  SliceRecord job;
-  SliceRecord baseline;
-  PreviousScore version;
-  uint64_t popular_item_count = 0;
-};
 
 class HistoryChecker {
  public:
@@ -52,14 +44,23 @@ class HistoryChecker {
                            ? baseline.previous_version_share.value_or(kDefaultVersionShare)
                            : 1),
         activity_(ComputeHeldOutActivity(dataset.rows_per_day, gate.window)),
-        age_days_(ComputeAgeDays(gate, dataset)) {}
+        age_days_(ComputeAgeDays(gate, dataset)),
+        turnover_(gate) {}
 
-  void AddChecks(const Slice& slice, std::vector<GateCheck>& checks) const {
+  void AddChecks(Slice slice, std::vector<GateCheck>& checks) const {
+    const Excess arrived = turnover_.MeasureArrivals(slice);
+    if (is_ranked_ && !arrived.IsSignificant()) ApplyHits(slice);
     checks.push_back(CheckMetricDrop(slice));
     if (holds_out_later_rows_ && slice.job.known_pair_share)
-      checks.push_back(CheckUnknownRows(slice));
-    if (holds_out_later_rows_ && is_ranked_ && slice.version.user_count > 0)
-      checks.push_back(CheckNewestRows(slice));
+      checks.push_back(CheckUnknownRows(slice, arrived));
+    std::optional<GateCheck> newest_rows = CheckRepeatedPairs(slice);
+    if ((holds_out_later_rows_ || !is_ranked_) && slice.version.user_count > 0) {
+      const GateCheck check = CheckVersionMetric(slice);
+      if (!newest_rows || (check.value && !(*check.value / check.threshold <=
+                                            *newest_rows->value / newest_rows->threshold)))
+        newest_rows = check;
+    }
+    if (newest_rows) checks.push_back(*newest_rows);
   }
 
  private:
@@ -92,9 +93,9 @@ class HistoryChecker {
     const double noise = slice.noise_multiple / kSignificantStandardErrors *
                          std::hypot(BoundMetricNoise(objective_, expected, ToCount(user_count)),
                                     BoundMetricNoise(objective_, expected, ToCount(median_count)));
-    const GateCheck check{
-        .name = name + slice.name_suffix,
-        .threshold = std::max({kMaxMetricDrop, *gate_.limits.max_regression, noise})};
+    const GateCheck check{.name = name + slice.name_suffix,
+                          .threshold = std::max({is_ranked_ ? kMaxMetricDrop : kMaxErrorRise,
+                                                 *gate_.limits.max_regression, noise})};
     const bool is_group = !slice.name_suffix.empty();
     if ((is_group && std::min(baseline_count, 4 * user_count) < kMinUserCount) ||
         (is_ranked_ && noise >= 1)) {
@@ -129,31 +130,38 @@ class HistoryChecker {
                          *slice.baseline.metric, "the job has");
   }
 
-  // Returns the share of the popular items that have vanished beyond the history's largest, or 0 if
-  // noise explains it.
-  double ComputeExcessVanishedShare(const Slice& slice) const {
-    if (!slice.job.vanished_item_share || !slice.baseline.vanished_item_share) return 0;
-    const auto item_count = static_cast<double>(slice.popular_item_count);
-    // Twice the root of a Poisson count has a standard error of 1.
-    const double excess = 2 * (std::sqrt(item_count * *slice.job.vanished_item_share) -
-                               std::sqrt(item_count * *slice.baseline.vanished_item_share + 0.5));
-    // The largest share of a longer history already includes more of the noise.
-    const double noise =
-        1.6 * slice.noise_multiple / std::sqrt(static_cast<double>(gate_.history.size()));
-    return excess > noise ? *slice.job.vanished_item_share - *slice.baseline.vanished_item_share
-                          : 0;
+  // Relaxes the baseline if a hit starts or ends. A new one displaces other items in the lists and
+  // in the plays, and an old one has made its days easy to predict. Exchanged ids keep the top
+  // share.
+  static void ApplyHits(Slice& slice) {
+    SliceRecord& baseline = slice.baseline;
+    if (!slice.job.top_pair_share || !baseline.top_pair_share) return;
+    const double share = *slice.job.top_pair_share;
+    const double usual_share = *baseline.top_pair_share;
+    const double factor = share < (1 - kMaxMetricDrop) * usual_share
+                              ? share / usual_share
+                              : std::min(1.0, 1 - share + usual_share);
+    if (baseline.metric) *baseline.metric *= factor;
+    // Exchanged users dilute a small top share, which is no sign of a hit that had many repeats.
+    constexpr double kMaxRepeatsPerHitPair = 5;
+    if (baseline.repeat_ratio)
+      *baseline.repeat_ratio *=
+          std::max(factor, 1 - kMaxRepeatsPerHitPair * std::abs(share - usual_share));
   }
 
   // A release or a launch adds unknown pairs, and a holiday removes known ones. Only wrong ids turn
   // the ones into the others. Pairs count as unknown if the version lacks their item, since the job
   // may have learned a wrong id from the days that were refused.
-  GateCheck CheckUnknownRows(const Slice& slice) const {
+  GateCheck CheckUnknownRows(const Slice& slice, const Excess& arrived) const {
     GateCheck check{.name = "unknown_rows" + slice.name_suffix, .threshold = kMaxMetricDrop};
     if (!gate_.previous) return SkipCheck(check, kNoVersionReason);
     const SliceRecord& baseline = slice.baseline;
-    if (!baseline.known_pair_share || !baseline.known_pair_rate || !baseline.user_count)
-      return SkipCheck(check, kNoHistoryReason);
+    if (!baseline.user_count) return SkipCheck(check, kNoHistoryReason);
     if (*baseline.user_count < kMinUserCount) return SkipCheck(check, kSmallGroupReason);
+    if (const auto failure = turnover_.FindReplacedItems(slice, arrived, check.name))
+      return *failure;
+    if (!baseline.known_pair_share || !baseline.known_pair_rate)
+      return SkipCheck(check, kNoHistoryReason);
     check.threshold =
         std::max(check.threshold, slice.noise_multiple / std::sqrt(*baseline.user_count));
     // The prior of kMinUserCount pairs matters if few of the slice's users are compared.
@@ -163,17 +171,12 @@ class HistoryChecker {
     const double share = version_share * slice.job.known_pair_share.value_or(1);
     const double rate = version_share * slice.job.known_pair_rate.value_or(0) / activity_;
     double kept_share = share / *baseline.known_pair_share;
-    // A quiet day or an old version makes no popular item vanish, so neither gets an allowance.
-    const double renamed_share = std::min(1 - kept_share, ComputeExcessVanishedShare(slice));
-    if (renamed_share > kMaxRenamedShare) {
-      return DecideCheck(
-          {.name = check.name, .threshold = kMaxRenamedShare}, renamed_share,
-          fmt::format("{:.3g}% of the popular items of {} have no held-out pair, and version {} "
-                      "lacks the user or item of {:.3g}% of the held-out pairs; check the item ids "
-                      "in the newest rows of the input",
-                      100 * slice.job.vanished_item_share.value_or(0), slice.subject,
-                      gate_.previous->number, 100 * (1 - share)));
-    }
+    // An album of a few items may displace other pairs.
+    const auto pair_count =
+        static_cast<double>(slice.counts.known_pair_count + slice.counts.unknown_pair_count);
+    const auto release_count = static_cast<double>(slice.counts.items.release_pair_count);
+    if (!arrived.IsSignificant() && release_count < pair_count)
+      kept_share *= pair_count / (pair_count - release_count);
     if (!slice.name_suffix.empty() || kept_share >= kMinKnownShareRatio * ComputeRetention(slice))
       kept_share = std::max(kept_share, rate / *baseline.known_pair_rate);
     return DecideCheck(
@@ -184,16 +187,49 @@ class HistoryChecker {
                     100 * (1 - *baseline.known_pair_share * ComputeRetention(slice))));
   }
 
+  // Exchanged ids turn repeated pairs into new ones. Unlike a recall, those are counted for all
+  // users.
+  std::optional<GateCheck> CheckRepeatedPairs(const Slice& slice) const {
+    const SliceRecord& baseline = slice.baseline;
+    if (!is_ranked_ || !slice.job.repeat_ratio ||
+        baseline.repeat_ratio.value_or(0) < kMinRepeatRatio ||
+        baseline.user_count.value_or(0) < kMinUserCount ||
+        baseline.known_pair_rate.value_or(0) == 0) {
+      return std::nullopt;
+    }
+    // A pair that is repeated on several held-out days counts once.
+    const double expected =
+        *baseline.repeat_ratio * std::pow(std::max(1.0, CountHeldOutDays(gate_.window)), -0.25);
+    const double rate_ratio =
+        slice.job.known_pair_rate.value_or(0) / activity_ / *baseline.known_pair_rate;
+    const double user_count = std::min(1.0, expected) *
+                              std::max(static_cast<double>(slice.counts.user_count), kMinUserCount);
+    return DecideCheck(
+        {.name = "newest_rows" + slice.name_suffix,
+         .threshold = std::max({kMaxMetricDrop, *gate_.limits.max_regression,
+                                slice.noise_multiple * std::sqrt(2 / user_count)})},
+        1 - *slice.job.repeat_ratio / expected * std::max(1.0, rate_ratio),
+        fmt::format("{} repeat {:.3g} pairs per new held-out pair instead of about {:.3g}; {}",
+                    slice.subject, *slice.job.repeat_ratio, expected, kAdvice));
+  }
+
   // A job learns exchanged ids from the days that were refused, and with a sampled holdout from the
   // other users, so its own metric may not drop. The version has never seen them, so its metric
-  // does.
-  GateCheck CheckNewestRows(const Slice& slice) const {
-    if (!slice.baseline.metric)
+  // does. It also shows ratings on a reversed or shifted scale, with any holdout.
+  GateCheck CheckVersionMetric(const Slice& slice) const {
+    std::optional<double> expected = slice.baseline.metric;
+    // A version without a record should at least predict as well as its mean.
+    if (!expected && !is_ranked_ && slice.name_suffix.empty())
+      expected =
+          std::max(slice.job.metric.value_or(0), gate_.previous->metadata.dataset.value_stddev);
+    if (!expected)
       return SkipCheck({.name = "newest_rows" + slice.name_suffix, .threshold = kMaxMetricDrop},
                        kNoHistoryReason);
+    *expected *= is_ranked_ ? version_share_ * ComputeRetention(slice, kMetricTurnoverExponent)
+                            : 1 / ComputeRetention(slice, 0);
     return CompareMetric(
         slice, "newest_rows", slice.version.metric, static_cast<double>(slice.version.user_count),
-        *slice.baseline.metric * version_share_ * ComputeRetention(slice, kMetricTurnoverExponent),
+        *expected,
         fmt::format("on this job's validation rows, version {} has", gate_.previous->number));
   }
 
@@ -204,6 +240,7 @@ class HistoryChecker {
   const double version_share_;
   const double activity_;
   const double age_days_;
+  const TurnoverChecker turnover_;
 };
 
 // The history has no trends, since their exponent changes. A job counts with them where they help,
@@ -265,7 +302,7 @@ void AddHistoryChecks(const QualityGate& gate, const DatasetSummary& dataset,
   const HistoryChecker checker(gate, dataset, baseline);
   ModelComparison scores = comparison.value_or(ModelComparison());
   checker.AddChecks({"", "all users", kSignificantStandardErrors, job.all_users, baseline.all_users,
-                     scores.previous_score, dataset.held_out.popular_item_count},
+                     scores.previous_score, dataset.held_out},
                     checks);
   if (!has_group_history) return;  // The check "groups" has been skipped.
   scores.previous_group_scores.resize(dataset.groups.size());
@@ -273,7 +310,7 @@ void AddHistoryChecks(const QualityGate& gate, const DatasetSummary& dataset,
   for (size_t index = 0; const GroupCounts& group : dataset.groups) {
     checker.AddChecks({":" + group.name, fmt::format("the users of group {:?}", group.name),
                        noise_multiple, job.groups[group.name], baseline.groups[group.name],
-                       scores.previous_group_scores[index++], group.held_out.popular_item_count},
+                       scores.previous_group_scores[index++], group.held_out},
                       checks);
   }
 }

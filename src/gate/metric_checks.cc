@@ -81,26 +81,6 @@ GateCheck CheckRegression(const QualityGate& gate, const DatasetSummary& dataset
   return check;
 }
 
-// Ratings on a reversed or shifted scale keep their pairs and the new model's RMSE. The version's
-// RMSE shows them, since unlike an NDCG it hardly changes with the version's age.
-GateCheck CheckRatingScale(const QualityGate& gate, const ModelComparison& paired) {
-  GateCheck check{.name = "rating_scale", .threshold = kMaxMetricDrop};
-  const ModelMetadata& previous = gate.previous->metadata;
-  // A version without a record should at least predict as well as its mean.
-  const auto record = previous.metrics.validation.find(GetGatedMetricName(gate.options.objective));
-  const double expected = std::max(paired.value, record != previous.metrics.validation.end()
-                                                     ? record->second
-                                                     : previous.dataset.value_stddev);
-  check.threshold =
-      std::max({kMaxMetricDrop, *gate.limits.max_regression,
-                BoundMetricNoise(gate.options.objective, expected, paired.user_count)});
-  return DecideCheck(
-      check, ComputeRelativeLoss(gate.options.objective, paired.previous_value, expected),
-      fmt::format("version {} has rmse {:.6g} on this job's validation rows instead of about "
-                  "{:.6g}, so the input's values seem to have changed their meaning",
-                  gate.previous->number, paired.previous_value, expected));
-}
-
 // The other checks score the model before its refit. The refitted one is committed, and has trained
 // on the held-out pairs, so it should score at least as well on them.
 GateCheck CheckRefit(const QualityGate& gate, double validated_value, double value,
@@ -173,10 +153,7 @@ void AddMetricChecks(const QualityGate& gate, const DatasetSummary& dataset,
   uint64_t user_count = std::min(dataset.validation_count, dataset.user_count);
   if (is_ranked) user_count = dataset.sampled_user_count;
   if (has_compared_ratings) user_count = comparison->user_count;
-  if (gate.limits.max_regression) {
-    checks.push_back(CheckRegression(gate, dataset, comparison));
-    if (has_compared_ratings) checks.push_back(CheckRatingScale(gate, *comparison));
-  }
+  if (gate.limits.max_regression) checks.push_back(CheckRegression(gate, dataset, comparison));
   if (gate.limits.threshold) checks.push_back(CheckThreshold(gate, value));
   if (progress.refit_validation)
     checks.push_back(CheckRefit(gate, value, progress.refit_validation->at(name), user_count));

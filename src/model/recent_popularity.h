@@ -14,9 +14,13 @@ namespace dsgd {
 
 inline constexpr int kRecentDayCount = 7;
 inline constexpr size_t kChartLength = 512;
+// A count of the users that pass IsChartUser fits into this many bits.
+inline constexpr int kChartCountBits = 18;
 
 // Returns what one pair adds to its item's score.
-inline uint64_t GetChartScore(bool is_recent) { return (is_recent ? uint64_t{1} << 24 : 0) + 1; }
+inline uint64_t GetChartScore(bool is_recent) {
+  return (is_recent ? uint64_t{1} << kChartCountBits : 0) + 1;
+}
 
 // Returns whether the pairs of `user` count. The chart of a larger group is that of a sample.
 inline bool IsChartUser(IdView user, uint64_t group_user_count, uint64_t seed) {

@@ -6,20 +6,35 @@
 #include "base/error.h"
 
 namespace dsgd {
+namespace {
+
+// In their stored order. An array keeps the status of a job with many groups small.
+constexpr uint64_t ItemTurnover::* kTurnoverFields[] = {
+    &ItemTurnover::active_count,   &ItemTurnover::new_count,      &ItemTurnover::surged_count,
+    &ItemTurnover::popular_count,  &ItemTurnover::vanished_count, &ItemTurnover::release_pair_count,
+    &ItemTurnover::top_pair_count, &ItemTurnover::hit_count};
+
+}  // namespace
+
+void ItemTurnover::AddCounts(const ItemTurnover& other) {
+  for (const auto field : kTurnoverFields) this->*field += other.*field;
+}
 
 void to_json(Json& json, const HeldOutCounts& counts) {
   json = {{"known_pair_count", counts.known_pair_count},
           {"unknown_pair_count", counts.unknown_pair_count},
           {"user_count", counts.user_count}};
-  if (counts.popular_item_count == 0) return;
-  json["popular_item_count"] = counts.popular_item_count;
-  json["vanished_item_count"] = counts.vanished_item_count;
+  if (counts.repeated_pair_count > 0) json["repeated_pair_count"] = counts.repeated_pair_count;
+  if (counts.items.active_count == 0) return;
+  for (const auto field : kTurnoverFields) json["item_turnover"].push_back(counts.items.*field);
 }
 
 void from_json(const Json& json, HeldOutCounts& counts) {
   counts = {json.at("known_pair_count"), json.at("unknown_pair_count"), json.at("user_count"),
-            json.value("popular_item_count", uint64_t{0}),
-            json.value("vanished_item_count", uint64_t{0})};
+            json.value("repeated_pair_count", uint64_t{0})};
+  if (!json.contains("item_turnover")) return;
+  for (size_t index = 0; const auto field : kTurnoverFields)
+    counts.items.*field = json.at("item_turnover").at(index++);
 }
 
 void to_json(Json& json, const GroupCounts& counts) {

@@ -21,14 +21,30 @@ inline constexpr size_t kMaxGroupNameBytes = 64;
 inline constexpr const char* kNoUserGroupsError =
     "--group-items needs the users' groups, but the version's job had no --user-groups";
 
+// How the items of the held-out pairs differ from those of the training pairs. Items are weighted
+// by their held-out or predicted pairs, up to a thousandth of all, so that a few hits count little.
+// Their counts are effective sample sizes.
+struct ItemTurnover {
+  void AddCounts(const ItemTurnover& other);
+
+  uint64_t active_count = 0;    // They have a held-out pair.
+  uint64_t new_count = 0;       // Those of them without a training pair.
+  uint64_t surged_count = 0;    // The new ones, and those with 4 times the predicted pairs.
+  uint64_t popular_count = 0;   // Their training pairs predict 3 held-out pairs.
+  uint64_t vanished_count = 0;  // Those of them without a held-out pair.
+  // The pairs of the new items beyond their weights, less those of the vanished items.
+  uint64_t release_pair_count = 0;
+  uint64_t top_pair_count = 0;  // The known pairs of the 20 items that have the most.
+  uint64_t hit_count = 0;       // The surged items that have 1% of the pairs each, and at least 3.
+};
+
 // The held-out pairs of all users or of a group, before a sampled holdout reduces them.
 struct HeldOutCounts {
   uint64_t known_pair_count = 0;  // Their users and items have a training pair.
   uint64_t unknown_pair_count = 0;
-  uint64_t user_count = 0;  // With a known pair.
-  // Only for plays with a validation time (ingest/shuffle/vanished_items.h).
-  uint64_t popular_item_count = 0;
-  uint64_t vanished_item_count = 0;
+  uint64_t user_count = 0;           // With a known pair.
+  uint64_t repeated_pair_count = 0;  // They are training pairs too, and in neither count above.
+  ItemTurnover items;                // Only with a validation time.
 };
 
 void to_json(Json& json, const HeldOutCounts& counts);

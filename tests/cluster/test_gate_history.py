@@ -110,13 +110,19 @@ def test_the_launch_of_the_largest_markets_commits(model):
     model.commit_nights(rows, [10, 11, 12, 13])
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the history has only days that the hit made easy to predict"
-)
-def test_the_end_of_a_long_hit_commits(model):
-    plays = ROWS[DAYS < 12].sample(frac=0.8, random_state=0)
-    rows = pd.concat([ROWS, plays.assign(item_id=10**6 + plays.index % 15)])
-    model.commit_nights(rows, [11, 12])
+def add_long_hit(rows):
+    plays = rows[DAYS < 12].sample(frac=0.8, random_state=0)
+    return pd.concat([rows, plays.assign(item_id=10**6 + plays.index % 15)])
+
+
+def test_the_end_of_a_long_hit_commits(model, holdout):
+    model.commit_nights(add_long_hit(ROWS), [11, 12, 13], holdout)
+
+
+def test_the_end_of_a_long_hit_excuses_no_exchanged_users(model):
+    model.commit_nights(add_long_hit(ROWS), [11])
+    rows = ROWS.assign(user_id=ROWS.user_id.mask(DAYS > 11, permute_ids(ROWS.user_id, 1)))
+    model.expect_refusal("metric_drop", add_long_hit(rows), *model.list_options(12))
 
 
 def test_a_few_renamed_items_are_refused(model, holdout):
@@ -141,36 +147,104 @@ def test_fewer_than_20_renamed_items_of_a_sampled_market_are_refused(model):
     model.expect_refusal("unknown_rows:JP", rows, *model.list_options(11), HOLDOUTS["sampled"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/gate/few-renamed-items.md"
-)
 @pytest.mark.parametrize("objective", ["ratings", "plays"])
 def test_a_few_renamed_items_of_ratings_or_a_small_sample_are_refused(model, objective):
     if objective == "plays":
-        options, is_damaged = ["--validation-user-fraction=0.05"], IS_JP & (DAYS == 11)
+        options, is_damaged = ["--validation-user-fraction=0.05"], IS_JP & (DAYS > 10)
     else:
-        options, is_damaged = [], DAYS == 11
+        options, is_damaged = [], DAYS > 10
     model.objective = objective
     model.commit_nights(ROWS, [10], *options)
     rows = replace_items(is_damaged, rename_ids, 0.12)
-    model.commit(rows, *model.list_options(11), *options, expected_exit_code=1)
+    for day in (11, 12):
+        model.expect_refusal("unknown_rows:JP", rows, *model.list_options(day), *options)
+    model.commit_nights(ROWS, [13], *options)
 
 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/gate/few-renamed-items.md"
 )
-def test_an_album_that_displaces_other_plays_commits(model):
+def test_a_few_renamed_items_of_a_small_market_are_still_refused_on_the_fifth_night(model):
     model.commit_nights(ROWS, [10])
-    is_album = (DAYS == 11) & (ROWS.index % 10 < 4)
-    model.commit_nights(replace_items(is_album, lambda ids, _: 10**6 + ids % 10), [11])
+    rows = replace_items(IS_JP & (DAYS > 10), rename_ids, 0.12)
+    model.commit(rows, *model.list_options(15), expected_exit_code=1)
 
 
-def test_removed_items_and_a_later_release_commit(model):
+def test_a_few_renamed_items_of_a_market_with_100_daily_users_are_refused(model):
+    rows = ROWS[~IS_JP | (ROWS.user_id % 7 == 0)]
+    model.commit_nights(rows, [10])
+    is_renamed = IS_JP & (DAYS == 11) & (ROWS.item_id % 5 == 0)
+    rows = rows.assign(item_id=ROWS.item_id + 10**6 * is_renamed)
+    model.expect_refusal("unknown_rows:JP", rows, *model.list_options(11))
+
+
+def test_a_few_renamed_items_among_short_lived_ones_are_refused(model):
+    rows = ROWS.assign(item_id=ROWS.item_id + 10**7 * ((DAYS + ROWS.item_id // 4) // 5))
+    model.commit_nights(rows, [11])
+    damaged = rows.assign(item_id=rows.item_id.mask(DAYS > 11, rename_ids(rows.item_id, 0.16)))
+    model.expect_refusal("unknown_rows", damaged, *model.list_options(12))
+    model.commit_nights(rows, [12])
+
+
+def test_items_that_are_renamed_on_the_second_held_out_day_are_refused(model):
+    model.commit_nights(ROWS, [10])
+    options = model.list_options(12, held_out_day_count=2)
+    model.expect_refusal("unknown_rows", replace_items(DAYS == 12, rename_ids, 0.2), *options)
+
+
+def test_a_few_exchanged_items_of_ratings_are_refused(model):
+    model.objective = "ratings"
+    model.commit_nights(ROWS, [10])
+    rows = replace_items(DAYS > 10, permute_ids, 0.12)
+    for day in (11, 12):
+        model.expect_refusal("unknown_rows:BR", rows, *model.list_options(day))
+
+
+def test_exchanged_users_are_refused_where_a_recall_shows_nothing(model):
+    """Users repeat 4 items of their own, and play others at random."""
+    favorites = ROWS.assign(item_id=(ROWS.user_id * 4 + ROWS.index % 4) % 19_997)
+    rows = pd.concat([ROWS.assign(item_id=ROWS.index % 19_997), favorites], ignore_index=True)
+    model.commit_nights(rows, [10], HOLDOUTS["sampled"])
+    is_damaged = (rows.time == format_day(11)) & (rows.user_id >= 9000) & (rows.user_id % 2 == 0)
+    damaged = rows.assign(user_id=rows.user_id.mask(is_damaged, 9000 + (rows.user_id + 2) % 1000))
+    model.expect_refusal("newest_rows:JP", damaged, *model.list_options(11), HOLDOUTS["sampled"])
+
+
+def test_an_album_that_displaces_other_plays_commits(model, holdout):
+    is_album = (DAYS > 10) & (ROWS.index % 10 < 4)
+    rows = replace_items(is_album, lambda ids, _: 10**6 + ROWS.index // 10 % 12)
+    model.commit_nights(rows, [10, 11, 12], holdout)
+
+
+def test_an_album_in_a_market_with_100_daily_users_commits(model):
+    rows = ROWS[~IS_JP | (ROWS.user_id % 7 == 0)]
+    album = rows[rows.time > format_day(10)].sample(frac=0.6, random_state=0)
+    rows = pd.concat([rows, album.assign(item_id=10**6 + album.index % 15)])
+    model.commit_nights(rows, [10, 11, 12])
+
+
+def test_a_placeholder_id_is_no_album(model):
+    model.commit_nights(ROWS, [10])
+    rows = replace_items((DAYS == 11) & (ROWS.index % 10 < 4), lambda ids, _: 10**6)
+    model.expect_refusal("unknown_rows", rows, *model.list_options(11))
+
+
+def test_renamed_hits_are_no_album(model):
+    rows = replace_items(ROWS.index % 10 < 5, lambda ids, _: 10**7 + ROWS.index // 10 % 30)
+    model.commit_nights(rows, [10])
+    is_renamed = (DAYS == 11) & (rows.item_id >= 10**7)
+    rows = rows.assign(item_id=rows.item_id + 10**6 * is_renamed)
+    model.expect_refusal("unknown_rows", rows, *model.list_options(11))
+
+
+@pytest.mark.parametrize("release_day", [11, 12])
+def test_removed_items_and_a_release_commit(model, release_day):
     rows = ROWS[(DAYS < 11) | (ROWS.item_id % 10 > 0)]
-    album = rows[rows.time == format_day(12)].sample(frac=0.2, random_state=0)
+    album = rows[rows.time == format_day(release_day)].sample(frac=0.2, random_state=0)
     rows = pd.concat([rows, album.assign(item_id=10**6 + album.index % 10)])
-    counts = model.commit_nights(rows, [10, 11, 12])["dataset"]["held_out"]
-    assert counts["vanished_item_count"] > 0.07 * counts["popular_item_count"]
+    status = model.commit_nights(rows, [10, 11, 12])
+    popular_count, vanished_count = status["dataset"]["held_out"]["item_turnover"][3:5]
+    assert vanished_count > 0.07 * popular_count
 
 
 def test_exchanged_items_are_still_refused_after_the_job_has_learned_them(model, holdout):

@@ -1,4 +1,4 @@
-"""The quality gate's checks of the metric: `regression`, `metric_drop` and `rating_scale`."""
+"""The quality gate's checks of the metric: `regression`, `metric_drop` and `newest_rows`."""
 
 import shutil
 
@@ -241,7 +241,7 @@ def test_the_metric_is_compared_with_the_median_of_equally_validated_versions(mo
 
 @pytest.mark.parametrize(
     ("transform", "check_name"),
-    [(lambda values: 6 - values, "rating_scale"), (lambda values: 20 * values, "metric_drop")],
+    [(lambda values: 6 - values, "newest_rows"), (lambda values: 20 * values, "metric_drop")],
 )
 def test_ratings_on_another_scale_are_refused(model, transform, check_name):
     rows = create_log("ratings")

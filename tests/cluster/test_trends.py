@@ -94,13 +94,21 @@ def test_new_releases_are_recommended_without_an_overall_gain(tmp_path):
     check_new_releases(tmp_path, log, *window, "--user-groups", f"{log},split=groups")
 
 
-def test_the_popular_releases_of_a_large_catalog_are_recommended(tmp_path):
+def mark_known_issue(journal_name):
+    reason = f"journal/bugs/model/{journal_name}.md"
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.parametrize(
+    "release_share", [0.5, pytest.param(0.1, marks=mark_known_issue("no-new-releases"))]
+)
+def test_the_popular_releases_of_a_large_catalog_are_recommended(tmp_path, release_share):
     """Each of 20 genres has 250,000 old items and 5,000 releases per day, with Zipf's law."""
     generator = np.random.default_rng(3)
     row_count = 3_000_000
     users = generator.integers(40_000, size=row_count)
     days = generator.integers(LAST_DAY + 1, size=row_count)
-    is_release = generator.random(row_count) < 0.5
+    is_release = generator.random(row_count) < release_share
     ranks = (np.where(is_release, 5000, 250_000) ** generator.random(row_count)).astype(int)
     release_codes = np.where(is_release, 10 + days - generator.integers(3, size=row_count), 0)
     rows = {"user_id": users, "item_id": (ranks * 32 + release_codes) * 20 + users % 20}
@@ -328,9 +336,7 @@ def test_a_hit_of_the_held_out_day_is_scaled_like_other_releases(tmp_path):
     assert scales[9000] >= scales.drop(9000).max() > 1.3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/model/trend-regressions.md"
-)
+@mark_known_issue("trend-regressions")
 def test_a_spike_on_the_held_out_day_costs_the_next_day_little(tmp_path):
     rows = create_genre_log(3000, 1000, 150_000, LAST_DAY + 2)
     is_spike = (rows.time == format_day(LAST_DAY)) & (rows.index % 2 == 0)
@@ -342,4 +348,28 @@ def test_a_spike_on_the_held_out_day_costs_the_next_day_little(tmp_path):
         model = tmp_path / f"model{exponent}"
         train_model(tmp_path / "log", model, *NIGHT, "--refit", f"--trend-exponent={exponent}")
         ndcgs.append(run_dsgd_json("evaluate", model, *next_day)["ndcg_at_10"])
+    assert ndcgs[1] > 0.9 * ndcgs[0]
+
+
+@mark_known_issue("trend-regressions")
+def test_a_trend_costs_little_in_a_market_with_few_held_out_users(tmp_path):
+    """The market "small" plays the other's releases only by accident."""
+    rows = create_release_log()
+    generator = np.random.default_rng(2)
+    small = create_genre_log(600, 1000, 30_000, 15)
+    is_accident = generator.random(len(small)) < 0.1
+    releases = 2000 + 20 * small.time.dt.day + generator.integers(20, size=len(small))
+    small = small.assign(
+        user_id=small.user_id + 3000, item_id=small.item_id.mask(is_accident, releases)
+    )
+    small = small[(small.time != format_day(LAST_DAY)) | (small.user_id < 3003)]
+    pd.concat([rows, small]).to_parquet(tmp_path / "log", index=False)
+    create_groups({"large": 3000, "small": 600}).to_parquet(tmp_path / "groups")
+    groups = ["--user-groups", tmp_path / "groups"]
+    next_day = ["--test", tmp_path / "log", *list_night_options(LAST_DAY + 1, LAST_DAY + 2)]
+    ndcgs = []
+    for name, options in {"plain": ["--trend-exponent=0"], "chosen": []}.items():
+        train_model(tmp_path / "log", tmp_path / name, *NIGHT, "--refit", *groups, *options)
+        report = run_dsgd_json("evaluate", tmp_path / name, *next_day, *groups)
+        ndcgs.append(report["groups"][1]["validation"]["ndcg_at_10"])
     assert ndcgs[1] > 0.9 * ndcgs[0]

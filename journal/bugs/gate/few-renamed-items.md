@@ -52,12 +52,43 @@ Four chains of 16,000 users on fresh seeds, with every damage replaced by two da
 
 No night after a repair was refused, of 12, and 1 of 67 healthy ones, by the unchanged threshold of 0.2.
 
-**Still open**, with expected failures in `test_gate_history.py`:
+## The turnover of the items
 
-- Ratings, whose sample has no training pairs, and slices with at most a few hundred ranked users keep the threshold of 0.2. So do logs in which most popular items vanish anyway, and the first night after 0.6.0.
-- An album that displaces 20% of the plays is refused. Excusing unknown pairs that a few items hold would also pass a feed that logs one placeholder id (not built).
-- The night after a long hit fails `metric_drop`. Expecting less when the chart's recall falls would pass a quarter of exchanged ids, which lower that too (calculated).
+This replaces the rule above, which left ratings, small samples, short-lived items and the first night after 0.6.0 open, and [refused healthy nights](hits-refuse-nights.md).
 
-Removing over 5% of the popular items on the day of a large release is refused until a job is promoted.
+**Cause.** The evidence came from the ranked users, of which ratings have none and a small market few. Too little of it counted as a pass.
 
-**Tests.** `test_gate_history.py`: `test_a_few_renamed_items_are_refused`, `test_a_few_renamed_items_of_one_market_are_refused`, `test_fewer_than_20_renamed_items_of_a_sampled_market_are_refused`, `test_removed_items_and_a_later_release_commit`.
+**Fix.** Ingest already sums each item's pairs over up to 32,768 users of each group, for the charts. Those sums now include the held-out pairs, for ratings too. They give the shares of the items that are new, have surged or have vanished.
+Wrong ids make items both arrive and vanish. If one share exceeds the history's largest by 0.05 and by its noise, the night is refused, **unless the other one is shown to be under 0.05**. Without a record, as after 0.6.0, 5% of vanished items count as usual.
+The same sums show exchanged items, since rare ones surge. An RMSE may now rise by 10% instead of 20%; healthy nights of the chains had at most 6%. `newest_rows` has replaced `rating_scale`, so it also checks each group's ratings.
+
+An emulation on three chains of 8,000 users, as the share of nights on which 20% of renamed items count. Its rule differs from the built one in details.
+
+| Log | Markets of 650 to 1,800 daily users | Of 130 to 200 | Healthy nights, in the worst market |
+|---|---|---|---|
+| First night | 100% | 79 to 100% | 0 |
+| Second night | 100% | 71 to 93% | |
+| Fifth night | 50 to 67% | 8 to 25% | |
+| Items that live 6 days, first night, without the share of new items | 14 to 43% | 0 to 57% | 4% |
+
+| Option | Result |
+|---|---|
+| Only items without a training pair | Sharp on the first night, also for short-lived items (a noise of 1% against 4%), but 0.2 to 12% instead of 20% on the second. Both shares are kept |
+| Arrivals alone | Not built: it refuses a release of many items |
+| Items weighted by all their pairs | Not built: one album outweighs a renaming. A weight is limited to a thousandth of the pairs |
+| No allowance for an album | Refused 2 of 158 healthy nights, each for 10 new tracks in a market of about 150 daily users |
+| The version's unknown pairs as arrivals | Not built: a hit during the refused nights would refuse the repair |
+
+**Users.** With 16M users, the recall of 11 of 16 markets was too noisy for `newest_rows`, and `metric_drop` allowed them 50 to 75%. Exchanged users keep the items' shares, but turn repeated plays into new pairs.
+Ingest counts those for all users, and `newest_rows` takes their fall if it is the stronger evidence.
+
+**Cost.** Within the noise on one machine: 13.5, 13.6 and 13.3 CPU s against 13.4, 13.8 and 12.9 for a night of 250,000 users, and 5.1, 4.5 and 5.0 against 5.2, 5.1 and 4.9 for 10M ratings.
+The history's record grows from at most 240 to 340 KB. The gate has one check fewer, but **about 200 more lines**.
+
+**Still open**, with an expected failure for the first:
+
+- Wrong ids that last for a third of the window no longer surge. A market with few popular items then passes, as does a log of short-lived items, whose wrong ids have no predecessor by then.
+- Many new items on the day that over 5% of the popular ones vanish are refused, and so are those vanished items after a skipped night. A renaming gives the same counts.
+- Exchanged users of ratings, or of plays without repeats, show only in a market's noisy metric.
+
+**Tests.** In `test_gate_history.py`, those of renamed and exchanged items and users; `QualityGateTest.VanishedItemsFailWithoutARecordOfTheUsualTurnover` and `AnErrorMayRiseLessThanARecallMayFall`.

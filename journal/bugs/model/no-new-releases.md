@@ -65,3 +65,17 @@ With 1M users and 700,000 items, three of four nights had 1.1 to 2.0 and one had
 So from about a million items, this log's releases are worth a thousandth of the metric, and no exponent finds them without harming small markets. Releases that are worth recommending are found at that size:
 on another generator's log of 300,000 users and 1M items with log-normal popularity, the emulated choice gained 40% on the next day, and every market gained.
 `test_the_popular_releases_of_a_large_catalog_are_recommended` (876,000 items, a gain of 43%) replaces an expected failure that asked for releases among 5M items of the generated log. With 20% instead of 50% of its plays on releases, that job recommends none.
+
+## Can the goal be met?
+
+The same script also multiplies the new items' true probabilities until they have a quarter of the overall NDCG@10. No ranking gets there with a smaller expected loss. The NDCG is estimated for four held-out pairs per user.
+
+| Items | Factor | New items' NDCG@10 over the overall one | Change of the overall DCG |
+|---|---|---|---|
+| 667,000 | 1; 1.1 | 0.19; 0.84 | +0.3%; -0.1% |
+| 1.5M | 1; 1.1 | 0.21; 0.46 | +0.1%; 0 |
+| 3.6M | 1; 1.1 | 0.14; 0.49 | +0.1%; -0.1% |
+| 60M | 1; 3.1 | 0.02; 0.25 | 0; **-2.5%** |
+
+So with 60M items even a perfect ranking misses the goal of 2%. Up to 5M items it meets the goal, but an error of 10% in the releases' probabilities changes their NDCG by a factor of 2 to 4, and one exponent for all markets
+is far coarser than that. No third attempt was made. The large catalog's test has an expected failure with 10% of the plays on releases.

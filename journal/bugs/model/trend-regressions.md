@@ -46,4 +46,19 @@ An emulation on the committed factors of one log, as NDCG@10 over the exponent 0
 ## Still open: a spike on the held-out day
 
 `spike` and `rise` are the same log up to the job's end, so a job can only choose which of them to lose. It chooses as 0.6.0 does, and a night at a higher exponent than 0.6.0's loses more.
-Ignoring that day for older items would turn the 0.90 into about 1, and the 1.2 too (not built). `test_a_spike_on_the_held_out_day_costs_the_next_day_little` is an expected failure.
+Limiting what that day may add to the scale of an item that is over a week old trades one for the other. An emulation on the committed factors of two logs of 30,000 users, as that market's NDCG@10 over the exponent 0:
+
+| Limit, as a multiple of the validated scale | `spike` | `rise` |
+|---|---|---|
+| 1 | 1.02, 0.99 | 1.02, 0.98 |
+| 1.3 | 0.99, 0.99 | 1.20, 1.27 |
+| 1.6 | 0.94, 0.92 | 1.47, 1.59 |
+| 2 | 0.84, 0.81 | 1.78, 1.95 |
+| **None** | 0.72, 0.62 | 2.13, 2.49 |
+
+The limit 1.6 meets the goal of 10%, but leaves a lasting rise with two thirds of 0.6.0's NDCG. It is better on average only if over three quarters of such days end at midnight, so it was not built.
+`test_a_spike_on_the_held_out_day_costs_the_next_day_little` is an expected failure.
+
+## Still open: a market with few held-out users
+
+Its loss cannot be told from noise, and demanding proof of a small loss cost all users 10% with 100 groups. In `test_a_trend_costs_little_in_a_market_with_few_held_out_users`, an expected failure, a market with 3 such users loses 47%.

@@ -71,4 +71,14 @@ std::vector<Pieces> UnpackBundles(std::vector<Buffer> bundles, uint32_t first_ke
   return pieces;
 }
 
+std::vector<Pieces> ExtractPieces(std::vector<Buffer>& bundles, uint32_t first_key,
+                                  uint32_t key_count) {
+  const auto extracted = std::ranges::partition(
+      bundles, [&](const Buffer& bundle) { return GetFirstKey(bundle) - first_key >= key_count; });
+  std::vector<Pieces> pieces =
+      UnpackBundles({extracted.begin(), extracted.end()}, first_key, key_count);
+  bundles.erase(extracted.begin(), extracted.end());
+  return pieces;
+}
+
 }  // namespace dsgd::shuffle

@@ -45,5 +45,8 @@ uint32_t GetFirstKey(const Buffer& bundle);
 // bundle is malformed or has another key.
 std::vector<Pieces> UnpackBundles(std::vector<Buffer> bundles, uint32_t first_key,
                                   uint32_t key_count);
+// The same for the bundles whose first key is in that range, which it removes from `bundles`.
+std::vector<Pieces> ExtractPieces(std::vector<Buffer>& bundles, uint32_t first_key,
+                                  uint32_t key_count);
 
 }  // namespace dsgd::shuffle

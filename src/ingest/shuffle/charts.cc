@@ -9,7 +9,9 @@
 
 #include "ingest/shuffle/group_counts.h"
 #include "ingest/shuffle/id_table.h"
+#include "ingest/shuffle/item_turnover.h"
 #include "ingest/shuffle/partitioner.h"
+#include "model/objectives/objective.h"
 #include "model/ranking.h"
 #include "model/recent_popularity.h"
 #include "scoring/top_k.h"
@@ -19,13 +21,21 @@ namespace {
 
 using proto::ingest::Chart;
 
-// A score travels as its item's id, counted as score << kGroupBits | group.
+// A score travels as its item's id, counted as score << kGroupBits | group. Above the bits of
+// GetChartScore, it counts the held-out pairs.
 constexpr int kGroupBits = 9;
-static_assert(kMaxGroupCount < 1 << kGroupBits);
+constexpr int kHeldOutShift = 2 * kChartCountBits;
+static_assert(kMaxGroupCount < 1 << kGroupBits && 3 * kChartCountBits + kGroupBits <= 64);
 
-// Returns (item << kGroupBits | group) << 1 | is_recent for each counted pair, in ascending order.
+// A pair of the kind 0 is an earlier training pair, and one of the kind 1 a recent one.
+constexpr uint64_t kHeldOutKind = 2;
+constexpr uint64_t kKindCount = 4;
+
+// Returns (item << kGroupBits | group) * kKindCount + kind for each counted pair, ascending.
 std::vector<uint64_t> ListChartPairs(const RatingGroup& users, const SharedIdTable& item_table,
                                      const ChartSpec& spec) {
+  const ObjectiveDefinition& objective = GetDefinition(spec.objective);
+  const bool has_dislikes = GetTraits(spec.objective).has_dislikes;
   GroupIndexer indexer(spec.groups, item_table);
   std::vector<uint64_t> keys;
   for (const uint32_t user : users.active_users) {
@@ -34,10 +44,17 @@ std::vector<uint64_t> ListChartPairs(const RatingGroup& users, const SharedIdTab
     const uint64_t user_count =
         group < spec.groups.size() ? spec.groups[group].user_count : spec.ungrouped_user_count;
     if (!IsChartUser(users.users[user], user_count, spec.seed)) continue;
-    for (uint32_t index = 0; const ItemValue pair : users.training.GetRatings(user)) {
-      const uint64_t is_recent = index++ < traits.recent_count ? 1 : 0;
-      if (pair.value >= 0)
-        keys.push_back((uint64_t{pair.item} << kGroupBits | group) << 1 | is_recent);
+    const auto add_pair = [&](uint64_t item, uint64_t kind) {
+      keys.push_back((item << kGroupBits | group) * kKindCount + kind);
+    };
+    const std::span<const ItemValue> training = users.training.GetRatings(user);
+    for (uint32_t index = 0; const ItemValue pair : training) {
+      const uint64_t kind = index++ < traits.recent_count ? 1 : 0;
+      if (!has_dislikes || pair.value >= 0) add_pair(pair.item, kind);
+    }
+    if (training.empty()) continue;
+    for (const ItemValue pair : users.validation.GetRatings(user)) {
+      if (objective.IsEvaluatedValue(pair.value)) add_pair(pair.item, kHeldOutKind);
     }
   }
   hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
@@ -66,19 +83,24 @@ std::vector<ChartEntry> ListEntries(const Chart& chart) {
   return entries;
 }
 
-Chart CreateChart(IdTable& items, std::span<const uint64_t> scores) {
+Chart CreateChart(IdTable& items, std::span<uint64_t> scores) {
   const IdColumn ids = items.TakeIds();
   TopEntries<ScoredRow> best(kChartLength, {IdType::kString, &ids});
-  for (uint32_t row = 0; row < scores.size(); ++row)
-    best.Add({static_cast<double>(scores[row]), row});
   Chart chart;
+  for (uint32_t row = 0; row < scores.size(); ++row) {
+    CountItem(scores[row] % (1 << kChartCountBits), scores[row] >> kHeldOutShift, chart);
+    scores[row] %= uint64_t{1} << kHeldOutShift;
+    if (scores[row] > 0) best.Add({static_cast<double>(scores[row]), row});
+  }
   for (const ScoredRow& entry : std::move(best).TakeSorted())
     AppendEntry({ids[entry.row].ToText(), scores[entry.row]}, chart);
   return chart;
 }
 
 void MergeChart(const Chart& added, Chart& sum) {
-  const Chart previous = std::exchange(sum, {});
+  Chart previous = std::exchange(sum, {});
+  sum.mutable_item_counts()->swap(*previous.mutable_item_counts());
+  for (const auto [key, count] : added.item_counts()) (*sum.mutable_item_counts())[key] += count;
   std::vector<ChartEntry> entries;
   std::ranges::merge(ListEntries(previous), ListEntries(added), std::back_inserter(entries),
                      [](const ChartEntry& left, const ChartEntry& right) {
@@ -96,13 +118,15 @@ void SendChartScores(const RatingGroup& users, const SharedIdTable& item_table,
   std::vector<ByteWriter> groups(spec.groups.size() + 1);
   uint64_t score = 0;
   const auto add_pair = [&](size_t index, const IdView& id) {
-    score += GetChartScore(keys[index] % 2 != 0);
-    if (index + 1 < keys.size() && keys[index + 1] / 2 == keys[index] / 2) return;
-    const uint64_t group = keys[index] / 2 % (1 << kGroupBits);
+    const uint64_t kind = keys[index] % kKindCount;
+    score += kind == kHeldOutKind ? uint64_t{1} << kHeldOutShift : GetChartScore(kind != 0);
+    if (index + 1 < keys.size() && keys[index + 1] / kKindCount == keys[index] / kKindCount) return;
+    const uint64_t group = keys[index] / kKindCount % (1 << kGroupBits);
     groups[group].AppendCountedId(id, std::exchange(score, 0) << kGroupBits | group);
   };
-  item_table.VisitIds(keys, add_pair,
-                      [](uint64_t key) { return static_cast<uint32_t>(key / 2 >> kGroupBits); });
+  item_table.VisitIds(keys, add_pair, [](uint64_t key) {
+    return static_cast<uint32_t>(key / kKindCount >> kGroupBits);
+  });
   const uint64_t hash_key = GetHashKey(spec.seed, Side::kItems);
   std::vector<ByteWriter> buckets(spec.grid.size);
   for (ByteWriter& group : groups) {
@@ -112,7 +136,7 @@ void SendChartScores(const RatingGroup& users, const SharedIdTable& item_table,
       buckets[ReduceToRange(id.ComputeHash(hash_key), spec.grid.size)].AppendCountedId(id, count);
     }
   }
-  SendStripeStreams(spec.grid, buckets, outbox);
+  SendStripeStreams(spec.grid, buckets, outbox, kFirstChartKey);
 }
 
 Charts SelectChartItems(const Pieces& pieces, size_t group_count) {

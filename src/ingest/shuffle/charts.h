@@ -1,7 +1,8 @@
 // Finds the chart of each group (model/recent_popularity.h), and its hits for the sampled users.
 //
 // Each stripe sends its users' scores to the items' buckets. Each bucket adds its best items to the
-// totals, whose sum is the charts.
+// totals, whose sum is the charts. The scores also carry the pair counts of item_turnover.h, for
+// which ratings have charts too.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -21,11 +22,14 @@ namespace dsgd::shuffle {
 
 using Charts = google::protobuf::RepeatedPtrField<proto::ingest::Chart>;  // By GroupIndex.
 
+inline constexpr uint32_t kFirstChartKey = 2 * kMaxGridSize;  // The round has other pieces too.
+
 struct ChartSpec {
   const Grid& grid;
   std::span<const GroupCounts> groups;
   uint64_t ungrouped_user_count = 0;
   uint64_t seed = 0;
+  Objective objective = Objective::kPlays;
 };
 
 void SendChartScores(const RatingGroup& users, const SharedIdTable& item_table,

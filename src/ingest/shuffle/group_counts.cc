@@ -53,6 +53,8 @@ void CountGroupUsers(const RatingGroup& users, const SharedIdTable& item_table, 
     entry.set_user_count(counts.user_count);
     entry.set_training_count(counts.training_count);
     entry.set_newest_user_count(counts.newest_user_count);
+    if (users.overlapping_pair_counts.contains(item))
+      entry.set_overlapping_pair_count(users.overlapping_pair_counts.at(item));
   }
 }
 
@@ -66,6 +68,8 @@ void MergeGroupCounts(const Totals& totals, Totals& sum) {
     entry.set_user_count(entry.user_count() + added.user_count());
     entry.set_training_count(entry.training_count() + added.training_count());
     entry.set_newest_user_count(entry.newest_user_count() + added.newest_user_count());
+    entry.set_overlapping_pair_count(entry.overlapping_pair_count() +
+                                     added.overlapping_pair_count());
     entry.set_holdout_candidate_count(entry.holdout_candidate_count() +
                                       added.holdout_candidate_count());
     AddHeldOutCounts(ToHeldOutCounts(added.held_out()), *entry.mutable_held_out());
@@ -77,7 +81,11 @@ std::vector<GroupCounts> SummarizeGroups(const Totals& totals) {
   std::vector<GroupCounts> groups;
   uint64_t user_count = 0;
   for (const auto& [name, entry] : totals.groups()) {
-    groups.push_back({name, entry.user_count(), entry.training_count(), entry.newest_user_count()});
+    groups.push_back({name,
+                      entry.user_count(),
+                      entry.training_count(),
+                      entry.newest_user_count(),
+                      {.repeated_pair_count = entry.overlapping_pair_count()}});
     user_count += entry.user_count();
   }
   if (!groups.empty() && user_count == 0) RefuseGroupsWithoutUsers();
@@ -115,12 +123,15 @@ void SummarizeHeldOutPairs(const Totals& totals, uint64_t held_out_count, Datase
   for (GroupCounts& group : summary.groups) {
     const auto entry = totals.groups().find(group.name);
     RequireValid(entry != totals.groups().end(), kIngestSubject, "group");
+    const uint64_t repeated_count = group.held_out.repeated_pair_count;
     group.held_out = ToHeldOutCounts(entry->second.held_out());
+    group.held_out.repeated_pair_count = repeated_count;
     AddHeldOutCounts(group.held_out, sum);
   }
   // The users without a row are in no stripe.
   sum.set_unknown_pair_count(held_out_count - std::min(held_out_count, sum.known_pair_count()));
   summary.held_out = ToHeldOutCounts(sum);
+  summary.held_out.repeated_pair_count = summary.overlapping_validation_pair_count;
 }
 
 GroupIndex GroupIndexer::FindIndex(uint32_t name_item) {

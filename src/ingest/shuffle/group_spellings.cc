@@ -11,7 +11,7 @@
 namespace dsgd::shuffle {
 namespace {
 
-constexpr uint32_t kFirstSpellingKey = kMaxGridSize;  // Above those of the round's other pieces.
+constexpr uint32_t kFirstSpellingKey = kMaxGridSize;  // The round has other pieces too.
 
 // Calls visit(id, is_from_table) for each id that has either a row in the model or a group.
 void VisitUnmatchedUsers(const RatingGroup& users, const auto& visit) {
@@ -65,13 +65,8 @@ void SendUnmatchedUsers(const RatingGroup& users, const Grid& grid, const RoundC
 
 void CheckUnmatchedUsers(const std::vector<RatingGroup>& groups, const Layout& layout,
                          RoundInput& input, RoundContext& context) {
-  const auto own_bundles = std::ranges::partition(
-      input.bundles, [](const Buffer& bundle) { return GetFirstKey(bundle) < kFirstSpellingKey; });
-  if (own_bundles.empty()) return;
   const std::vector<Pieces> pieces =
-      UnpackBundles({own_bundles.begin(), own_bundles.end()},
-                    kFirstSpellingKey + layout.first_stripe, groups.size());
-  input.bundles.erase(own_bundles.begin(), own_bundles.end());
+      ExtractPieces(input.bundles, kFirstSpellingKey + layout.first_stripe, groups.size());
   context.RunParallel(groups.size(), [&](size_t index) {
     if (pieces[index].empty()) return;
     CheckStripeSpellings(groups[index], pieces[index], context.spec.has_literal_ids);

@@ -85,9 +85,9 @@ void Pipeline::AcceptAssignment(const Assignment& assignment) {
   auto& received = std::get<ReceivedRatings>(result_);
   InputFacts& facts = received.facts;
   facts.summary.has_validation_time = assignment.has_validation_time();
-  // CollectSample then sums the vanished items.
-  if (facts.summary.has_validation_time && context_.IsRanked())
-    rounds_[rounds_.size() - 2].has_reduction = true;
+  if (facts.summary.has_validation_time) {
+    std::ranges::find(rounds_, &Pipeline::Run<MoveUsers>, &Round::run)->has_reduction = true;
+  }
   facts.layout = Layout::Choose(context_.spec, assignment.estimated_training_rows());
   facts.fingerprint = assignment.fingerprint();
   facts.excluded_user_digest = assignment.excluded_user_digest();

@@ -46,6 +46,7 @@ class GroupBuilder {
   void AddUser(uint32_t user, std::span<const LoggedRow> rows,
                const std::optional<PlainPairs>& plain_pairs = std::nullopt) {
     user_ = user;
+    const uint64_t earlier_overlap_count = group_.overlapping_validation_pair_count;
     rows = ReadTraits(rows);
     const size_t max_pair_count = rows.size() + (plain_pairs ? plain_pairs->pairs.size() : 0);
     if (training_.size() < max_pair_count) training_.resize(max_pair_count);
@@ -79,6 +80,8 @@ class GroupBuilder {
       }
       AddPlainPairs(summed.plain.series, summed.plain.pairs);
     }
+    if (const uint64_t count = group_.overlapping_validation_pair_count - earlier_overlap_count)
+      group_.overlapping_pair_counts[group_.traits.back().group] += count;
     if (std::cmp_less(training_end_ - training_.data() + std::ssize(added_),
                       rules_.min_user_pairs)) {
       refit_.clear();

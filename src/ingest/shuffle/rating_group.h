@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -100,7 +101,8 @@ struct RatingGroup {
   uint64_t evaluated_pair_count = 0;  // The pairs of `validation` that pass IsEvaluatedValue.
   // Pairs of the validation inputs that are also training pairs. `validation` omits them.
   uint64_t overlapping_validation_pair_count = 0;
-  uint64_t excluded_user_count = 0;  // They are in `users`, without any rating.
+  std::map<uint32_t, uint64_t> overlapping_pair_counts;  // The same by UserTraits::group.
+  uint64_t excluded_user_count = 0;                      // They are in `users`, without any rating.
   // The users that have a training or added rating and have not moved to another group.
   std::vector<uint32_t> active_users;
 

@@ -101,7 +101,9 @@ class RoundContext {
   bool ClipsOutliers() const;
   bool HasUserSample() const { return IsRanked() || spec.previous_shards.count > 0; }
   SampleSpec GetSampleSpec(const InputFacts& facts) const;
-  bool HasCharts(const InputFacts& facts) const { return IsRanked() && facts.held_out_count > 0; }
+  bool HasCharts(const InputFacts& facts) const {
+    return (IsRanked() || facts.summary.has_validation_time) && facts.held_out_count > 0;
+  }
   // A ranking is evaluated without a rotation.
   bool HasEvaluationRoutes(const InputFacts& facts) const {
     return !IsRanked() && facts.held_out_count > 0;

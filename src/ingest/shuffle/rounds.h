@@ -21,7 +21,6 @@
 #include "ingest/shuffle/rating_receiver.h"
 #include "ingest/shuffle/round_context.h"
 #include "ingest/shuffle/stripe_builder.h"
-#include "ingest/shuffle/vanished_items.h"
 
 namespace dsgd::shuffle {
 
@@ -166,7 +165,6 @@ struct SampledSegment {
   Partitions partitions;
   SegmentData segment;
   std::vector<uint64_t> sampled_hashes;  // Of the sampled users of all segments, ascending.
-  std::optional<VanishedItemCounter> vanished_items;  // For plays with a validation time.
 };
 
 BuiltSegment BuildStripes(RoutedItems previous, RoundContext& context, RoundInput& input,

@@ -5,6 +5,7 @@
 #include "engine/known_item_blobs.h"
 #include "ingest/shuffle/group_counts.h"
 #include "ingest/shuffle/initial_rows.h"
+#include "ingest/shuffle/item_turnover.h"
 #include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/rounds.h"
 #include "ingest/shuffle/trained_pairs.h"
@@ -185,6 +186,7 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
   InputFacts& facts = result.facts;
   SummarizeStripes(input.totals, facts.summary);
   SummarizeHeldOutPairs(input.totals, facts.held_out_count, facts.summary);
+  SummarizeItemTurnover(facts.charts, facts.summary);
   // A sampled holdout trains the pairs that it cannot validate.
   facts.summary.unknown_validation_count =
       facts.holdout ? 0 : facts.held_out_count - facts.summary.validation_count;
@@ -196,7 +198,6 @@ SampledSegment SampleUsers(BuiltSegment previous, RoundContext& context, RoundIn
   if (context.IsRanked()) {
     facts.summary.sampled_user_count = static_cast<uint32_t>(result.sampled_hashes.size());
     facts.summary.group_sample_count = sample.size() - facts.summary.sampled_user_count;
-    if (facts.summary.has_validation_time) result.vanished_items.emplace(sample, facts.summary);
   }
   if (facts.summary.head_item_count > 0) SendCoreParts(result.segment, context, outbox);
   if (!sample.empty() && facts.layout.stripe_count > 0) {
@@ -216,7 +217,6 @@ SampledSegment CollectSample(SampledSegment previous, RoundContext& context, Rou
     StripeData& stripe = result.segment.stripes[index];
     if (stripe.index + 1 == facts.layout.grid.size) stripe.core = JoinCoreParts(pieces.back());
     CollectSampledPairs(pieces[index], stripe);
-    if (result.vanished_items) context.AddTotals(result.vanished_items->CountItems(stripe));
   });
   return result;
 }
@@ -279,7 +279,6 @@ void SendShard(const SampledSegment& current, RoundContext& context, uint32_t in
 
 IngestResult FinishSegment(SampledSegment previous, RoundContext& context, RoundInput& input,
                            const Outbox& /*outbox*/) {
-  SummarizeVanishedItems(input.totals, previous.facts.summary);
   IngestResult result{previous.facts.summary, previous.facts.fingerprint,
                       previous.facts.content_digest};
   const InputFacts& facts = previous.facts;

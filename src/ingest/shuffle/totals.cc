@@ -13,7 +13,6 @@
 #include "ingest/shuffle/refit_statistics.h"
 #include "ingest/shuffle/time_histogram.h"
 #include "ingest/shuffle/value_statistics.h"
-#include "ingest/shuffle/vanished_items.h"
 #include "model/refit.h"
 
 namespace dsgd::shuffle {
@@ -61,7 +60,6 @@ void MergeTotals(const Totals& totals, Totals& sum) {
     sum.mutable_held_out_pair_sample()->Assign(sample.begin(), sample.end());
   }
   MergeGroupCounts(totals, sum);
-  MergeVanishedItems(totals, sum);
   MergeCharts(totals.charts(), *sum.mutable_charts());
   MergeCountHistograms(totals.item_count_histogram(), *sum.mutable_item_count_histogram());
   sum.set_head_item_count(std::max(sum.head_item_count(), totals.head_item_count()));

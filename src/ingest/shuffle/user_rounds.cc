@@ -256,7 +256,7 @@ GroupedRatings WeighUsers(GroupedRatings previous, RoundContext& context, RoundI
     if (context.HasCharts(facts)) {
       SendChartScores(group, *result.item_table,
                       {facts.layout.grid, facts.summary.groups, input.totals.ungrouped_user_count(),
-                       context.spec.options.seed},
+                       context.spec.options.seed, context.spec.options.objective},
                       outbox);
     }
     *totals.mutable_concentrations() = MeasureUserConcentrations(
@@ -274,13 +274,15 @@ PlacedUsers MoveUsers(GroupedRatings previous, RoundContext& context, RoundInput
   UserStripes& users = result.users;
   users.item_table = std::move(previous.item_table);
   users.exchange = std::move(previous.exchange);
+  std::vector<Pieces> chart_pieces = ExtractPieces(
+      input.bundles, kFirstChartKey + facts.layout.first_stripe, facts.layout.stripe_count);
   CheckUnmatchedUsers(previous.groups, previous.group_layout, input, context);
   users.distant_values = input.TakePieces(facts.layout);
   if (context.HasCharts(facts)) {
     context.RunParallel(facts.layout.stripe_count, [&](size_t index) {
       Totals totals;
-      *totals.mutable_charts() = SelectChartItems(std::exchange(users.distant_values[index], {}),
-                                                  facts.summary.groups.size());
+      *totals.mutable_charts() =
+          SelectChartItems(std::exchange(chart_pieces[index], {}), facts.summary.groups.size());
       context.AddTotals(totals);
     });
   }

@@ -162,10 +162,33 @@ TEST_F(QualityGateTest, APromotionLowersTheBaselineButNeverRaisesIt) {
   EXPECT_EQ(get_baseline(0.4), 0.2);
 }
 
+TEST_F(QualityGateTest, AnErrorMayRiseLessThanARecallMayFall) {
+  gate.options.objective = gate.history[0].method.objective = Objective::kRatings;
+  dataset.held_out.user_count = 8000;
+  EXPECT_EQ(FindCheck(RunChecks(0.109, 0.109), "metric_drop").outcome, kPassed);
+  EXPECT_EQ(FindCheck(RunChecks(0.112, 0.112), "metric_drop").outcome, kFailed);
+}
+
+// Release 0.6.0 recorded no ItemTurnover, and with a sampled holdout no unknown pairs.
+TEST_F(QualityGateTest, VanishedItemsFailWithoutARecordOfTheUsualTurnover) {
+  gate.options.validation_fraction = 0;
+  gate.window.validation_after = kMicrosecondsPerDay;
+  dataset.holdout_user_fraction = 0.1;
+  gate.history = {VersionRecord::Create(gate.options, gate.window, dataset, CreateProgress(0.1))};
+  const auto get_outcome = [&](uint64_t vanished_count) {
+    dataset.held_out = {9000, 1000, 8000, 0, {1000, 150, 150, 1000, vanished_count}};
+    return FindCheck(RunChecks(0.1, 0.1), "unknown_rows").outcome;
+  };
+  EXPECT_NE(get_outcome(40), kFailed);
+  EXPECT_EQ(get_outcome(140), kFailed);
+}
+
 TEST(GateHistoryTest, HasOneRecordPerDayAndABoundedSize) {
   VersionRecord record;
   for (size_t group = 0; group < kMaxGroupCount; ++group) {
-    record.groups[fmt::format("{:064}", group)] = {1.0 / 3, 2048, 1e8 / 3, 2.0 / 3, 1e8, 1e8};
+    record.groups[fmt::format("{:064}", group)] = {1.0 / 3,  2048,     1e8 / 3,  2.0 / 3,
+                                                   1e8,      1e8,      1.0 / 30, 1.0 / 30,
+                                                   1.0 / 30, 1.0 / 30, 1.0 / 30};
   }
   GateHistory history;
   for (record.number = 0; record.number < 40; ++record.number) {
@@ -174,7 +197,7 @@ TEST(GateHistoryTest, HasOneRecordPerDayAndABoundedSize) {
   }
   EXPECT_EQ(history.size(), kMaxHistoryLength);
   EXPECT_EQ(history.front().number, 27);
-  EXPECT_LT(Json(history).dump().size(), 240'000);
+  EXPECT_LT(Json(history).dump().size(), 340'000);
 }
 
 }  // namespace
