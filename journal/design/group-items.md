@@ -41,4 +41,4 @@ Single runs varied by up to 50%; those of the first row's 7.4 s took up to 10.9 
 
 ## What remains
 
-One worker reads the whole table. Billions of rows were not measured.
+One worker reads the whole table, [in several passes](../bugs/memory/large-tables-exceed-limit.md) if it lacks memory. Billions of rows were not measured.

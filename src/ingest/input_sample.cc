@@ -3,19 +3,22 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <functional>
+#include <iterator>
 #include <unordered_map>
 #include <utility>
 #include <vector>
 
 #include "base/hash.h"
 #include "ingest/grid_size.h"
+#include "io/excluded_ids.h"
 #include "model/objectives/objective.h"
 
 namespace dsgd {
 namespace {
 
 constexpr size_t kSampledChunkCount = 16;
-constexpr size_t kSampledValidationChunkCount = 4;
+constexpr size_t kMinorChunkCount = 4;  // For each other kind of split.
 constexpr uint64_t kRowsPerChunk = 1 << 20;
 constexpr size_t kMaxKeyCount = 1 << 16;
 constexpr uint64_t kHashKey = MixBits(1);
@@ -72,7 +75,7 @@ class DistinctCounter {
   uint64_t max_hash_ = UINT64_MAX;
 };
 
-// The sampled rows of one role, training or validation.
+// The sampled rows of one role: training, validation or the users' groups.
 struct RowSample {
   void AddBatch(const RatingBatch& batch, uint32_t chunk) {
     row_count += static_cast<double>(batch.values.size());
@@ -111,6 +114,37 @@ struct RowSample {
   double input_row_count = 0;  // Extrapolated to all splits.
 };
 
+double CountListedRows(const std::vector<InputSplit>& splits) {
+  double row_count = 0;
+  for (const InputSplit& split : splits)
+    row_count += static_cast<double>(split.estimated_row_count);
+  return row_count;
+}
+
+// Removes the splits that satisfy `predicate` from `splits`, and returns them.
+std::vector<InputSplit> ExtractSplits(std::vector<InputSplit>& splits, const auto& predicate) {
+  const auto tail = std::ranges::stable_partition(
+      splits, [&](const InputSplit& split) { return !std::invoke(predicate, split); });
+  std::vector<InputSplit> result(std::move_iterator(tail.begin()), std::move_iterator(tail.end()));
+  splits.erase(tail.begin(), tail.end());
+  return result;
+}
+
+// The rows from validation_after on are in the newest partition. Extracts its splits if they are so
+// few that a sample of all splits could miss them.
+std::vector<InputSplit> ExtractNewestSplits(InputListing& listing) {
+  const auto newest = std::ranges::find_if(listing.partitions, [](const InputPartition& partition) {
+    return !partition.is_validation && !partition.is_rating;
+  });
+  if (!listing.has_validation_time || newest == listing.partitions.end()) return {};
+  const auto is_newest = [&](const InputSplit& split) {
+    return split.partition == static_cast<uint32_t>(newest - listing.partitions.begin());
+  };
+  const size_t count = std::ranges::count_if(listing.splits, is_newest);
+  if (count * kMinorChunkCount > listing.splits.size()) return {};
+  return ExtractSplits(listing.splits, is_newest);
+}
+
 class Sampler {
  public:
   Sampler(const InputSource& source, size_t max_splits_per_chunk)
@@ -119,10 +153,7 @@ class Sampler {
   // Reads about `chunk_count` chunks, from a random split of each of some equal ranges. Evenly
   // spaced ones could hold the same users of partitions that are sorted by user.
   void AddSplits(const std::vector<InputSplit>& splits, size_t chunk_count) {
-    double total_row_count = 0;
-    for (const InputSplit& split : splits) {
-      total_row_count += static_cast<double>(split.estimated_row_count);
-    }
+    const double total_row_count = CountListedRows(splits);
     const uint64_t max_row_count = kRowsPerChunk * chunk_count;
     const auto fitting_count = static_cast<size_t>(
         static_cast<double>(splits.size() * max_row_count) / std::max(1.0, total_row_count));
@@ -146,7 +177,7 @@ class Sampler {
   }
 
   InputEstimate Extrapolate() const {
-    const auto& [training, validation] = samples_;
+    const auto& [training, validation, groups] = samples_;
     const uint64_t pair_count = training.EstimatePairCount();
     const double rows_per_pair =
         training.input_row_count / std::max(1.0, static_cast<double>(pair_count));
@@ -161,11 +192,12 @@ class Sampler {
                      .user_text_bytes = training.users.ComputeMeanTextBytes(),
                      .item_text_bytes = training.items.ComputeMeanTextBytes(),
                      .small_value_share =
-                         training.small_value_count / std::max(1.0, training.row_count)}};
+                         training.small_value_count / std::max(1.0, training.row_count)},
+            .table_user_count = groups.EstimateBounds(groups.users).lower};
   }
 
  private:
-  using RowCounts = std::array<double, 2>;  // Like samples_.
+  using RowCounts = std::array<double, 3>;  // Like samples_.
 
   // Reads about `max_row_count` rows at most, and returns the counts of the whole split.
   RowCounts AddSplit(const InputSplit& split, uint64_t max_row_count) {
@@ -178,8 +210,8 @@ class Sampler {
         if (row_count >= max_row_count) throw LimitReached();
         chunk_ = first_chunk + static_cast<uint32_t>(row_count / kRowsPerChunk);
         row_count += batch.values.size();
-        if (batch.is_neutral || batch.is_group) return;
-        const size_t role = split.is_validation || batch.is_validation ? 1 : 0;
+        if (batch.is_neutral) return;
+        const size_t role = batch.is_group ? 2 : split.is_validation || batch.is_validation ? 1 : 0;
         counts[role] += static_cast<double>(batch.values.size());
         samples_[role].AddBatch(batch, chunk_);
       });
@@ -194,25 +226,25 @@ class Sampler {
 
   const InputSource& source_;
   const size_t max_splits_per_chunk_;
-  std::array<RowSample, 2> samples_;  // Training, then validation.
+  std::array<RowSample, 3> samples_;  // Training, validation and groups.
   uint32_t chunk_ = 0;
 };
 
 }  // namespace
 
 InputEstimate SampleInput(const InputSource& source, size_t max_splits_per_chunk) {
-  std::vector<InputSplit> training_splits;
-  std::vector<InputSplit> validation_splits;
   InputListing listing = source.ListSplits();
-  for (InputSplit& split : listing.splits) {
-    (split.is_validation ? validation_splits : training_splits).push_back(std::move(split));
-  }
   Sampler sampler(source, max_splits_per_chunk);
-  sampler.AddSplits(training_splits, kSampledChunkCount);
-  sampler.AddSplits(validation_splits, kSampledValidationChunkCount);
+  sampler.AddSplits(ExtractSplits(listing.splits, &InputSplit::is_group), kMinorChunkCount);
+  sampler.AddSplits(ExtractSplits(listing.splits, &InputSplit::is_validation), kMinorChunkCount);
+  sampler.AddSplits(ExtractNewestSplits(listing), kMinorChunkCount);
+  sampler.AddSplits(listing.splits, kSampledChunkCount);
   InputEstimate estimate = sampler.Extrapolate();
   estimate.rows.has_half_life = listing.pair_rules.half_life.has_value();
   if (estimate.rows.has_half_life) estimate.rows.small_value_share = 0;
+  estimate.input_metadata_bytes = listing.estimated_bytes;
+  if (const auto list = source.ReadExcludedUsers())
+    estimate.input_metadata_bytes += ExcludedIds::ComputeByteCount(*list);
   return estimate;
 }
 
@@ -233,6 +265,9 @@ JobSize GetJobSize(const InputEstimate& input, const TrainingOptions& options,
                             options);
   size.worker_count = std::min(worker_count, grid_size);
   size.rows = input.rows;
+  size.input_metadata_bytes = input.input_metadata_bytes;
+  size.unrated_user_count =
+      input.table_user_count - std::min(input.table_user_count, input.user_count);
   size.moves_all_users =
       grid_size != options.grid_size.value_or(GetDefaultGridSize(input.row_count));
   return size;

@@ -22,12 +22,14 @@ struct InputEstimate {
   uint64_t user_count = 0;
   uint64_t item_count = 0;
   RowShape rows;
+  uint64_t table_user_count = 0;      // Of InputOptions::user_groups.
+  uint64_t input_metadata_bytes = 0;  // As in JobSize.
 };
 
-// Reads at most about 20M rows, in bounded memory. The distinct counts are within about 1% if that
+// Reads at most about 30M rows, in bounded memory. The distinct counts are within about 1% if that
 // is the whole input. Otherwise they are extrapolated, and the users and items tend to be low for a
 // long tail.
-// Each of its 20 chunks of 1M rows may come from up to `max_splits_per_chunk` small splits.
+// Each of its chunks of 1M rows may come from up to `max_splits_per_chunk` small splits.
 InputEstimate SampleInput(const InputSource& source, size_t max_splits_per_chunk = 1);
 
 // Returns the size of a job on this input, with one replica per worker and no warm start.

@@ -64,6 +64,8 @@ struct JobSize {
   bool compares_with_warm_start = false;  // The two then share their item rows.
   bool has_initial_users = true;  // With is_warm_start. Otherwise only the items have initial rows.
   bool has_user_epochs = false;   // As plays have.
+  uint64_t unrated_user_count = 0;    // Only in InputOptions::user_groups. Ingest alone holds them.
+  uint64_t input_metadata_bytes = 0;  // Of the listing and the excluded users, during ingest.
 };
 
 // Returns the size of a job on one worker with one replica, without a warm start or a comparison.

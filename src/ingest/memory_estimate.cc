@@ -156,6 +156,17 @@ uint64_t EstimateRefitBytes(const JobSize& size) {
              sizeof(uint64_t);
 }
 
+// A thread holds further copies of the users of the stripe that it groups.
+uint64_t EstimateUnratedUserBytes(const JobSize& size) {
+  constexpr double kBytesPerUser = 96;
+  constexpr double kGroupingBytesPerUser = 96;
+  const double grouped_share = std::min(
+      1.0, static_cast<double>(size.thread_count) / static_cast<double>(GetStripeCount(size)));
+  return ScaleCount(GetShare(size, size.unrated_user_count),
+                    kBytesPerUser + kIdCopyCount * size.rows.user_text_bytes +
+                        grouped_share * (kGroupingBytesPerUser + 2 * size.rows.user_text_bytes));
+}
+
 // Leaves training_bytes 0.
 MemoryEstimate EstimateIngestMemory(const JobSize& size) {
   const RowShape& rows = size.rows;
@@ -196,6 +207,7 @@ MemoryEstimate EstimateIngestMemory(const JobSize& size) {
   return {.ingest_bytes = spillable_bytes + buffer_bytes + ScaleCount(rating_count, moved_bytes) +
                           GetShare(size, size.user_count) * kIngestBytesPerUser +
                           kIdCopyCount * EstimateIdTextBytes(size) +
+                          EstimateUnratedUserBytes(size) +
                           std::min(rating_count, size.item_count) * item_bytes,
           .spillable_bytes = spillable_bytes};
 }
@@ -311,6 +323,7 @@ MemoryEstimate EstimateWorkerMemory(const JobSize& size) {
   estimate.ingest_bytes = std::max(estimate.ingest_bytes, shuffle_bytes);
   estimate.spillable_bytes =
       std::min(estimate.spillable_bytes, estimate.ingest_bytes - shuffle_bytes);
+  estimate.ingest_bytes += size.input_metadata_bytes;
   estimate.training_bytes =
       EstimateReplicaBytes(size) * size.replicas_per_worker + EstimateSharedBytes(size);
   return estimate;

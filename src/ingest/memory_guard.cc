@@ -72,20 +72,24 @@ MemoryGuard& GetMemoryGuard() {
   return *guard;
 }
 
-// Counts `byte_count` until the result is released. It is null if they need no guard.
-ReleaseHandle ReserveGuardedBytes(size_t byte_count) {
+}  // namespace
+
+ReleaseHandle ReserveProcessMemory(size_t byte_count) {
   MemoryGuard& guard = GetMemoryGuard();
   if (byte_count < kMinGuardedBytes || !guard.IsEnabled()) return nullptr;
   guard.ReserveBytes(byte_count);
   return MakeReleaseHandle([&guard, byte_count] { guard.pending_bytes -= byte_count; });
 }
 
-}  // namespace
-
 void SetProcessMemoryLimit(uint64_t limit_bytes) { GetMemoryGuard().limit_bytes = limit_bytes; }
 
 bool IsWithinProcessLimit(uint64_t byte_count) {
   return GetMemoryGuard().IsWithinLimit(byte_count);
+}
+
+void CheckProcessLimit(uint64_t byte_count) {
+  if (!IsWithinProcessLimit(byte_count + kProcessBaseBytes))
+    CheckMemoryLimit(byte_count, GetMemoryGuard().limit_bytes);
 }
 
 void SetReservedTransferBytes(uint64_t byte_count) { GetMemoryGuard().transfer_bytes = byte_count; }
@@ -104,7 +108,7 @@ void ReleaseFreePages() {
 }
 
 void AllocateWithinLimit(size_t byte_count, const std::function<void*()>& allocate) {
-  const ReleaseHandle reservation = ReserveGuardedBytes(byte_count);
+  const ReleaseHandle reservation = ReserveProcessMemory(byte_count);
   auto* const data = static_cast<volatile char*>(allocate());
   if (!reservation) return;
   const size_t page_size = getpagesize();
@@ -127,7 +131,7 @@ Buffer AllocateSpillableBuffer(size_t size, size_t resident_bytes, AccessPattern
       buffer = TryAllocateSpilledBuffer(size);
   }
   if (initialize) {
-    const ReleaseHandle reservation = ReserveGuardedBytes(buffer.empty() ? resident_bytes : 0);
+    const ReleaseHandle reservation = ReserveProcessMemory(buffer.empty() ? resident_bytes : 0);
     if (buffer.empty()) buffer = AllocateScratchBuffer(size);
     initialize(buffer);
   } else if (buffer.empty()) {

@@ -24,6 +24,9 @@ void SetProcessMemoryLimit(uint64_t limit_bytes);
 // Whether the process may have `byte_count` bytes of private memory in total.
 bool IsWithinProcessLimit(uint64_t byte_count);
 
+// Throws kResourceExhausted unless an idle process may allocate `byte_count` bytes.
+void CheckProcessLimit(uint64_t byte_count);
+
 // Sets the memory that the tasks of a transfer may still allocate. AllocateWithinLimit and
 // CheckProcessMemory count it as used.
 void SetReservedTransferBytes(uint64_t byte_count);
@@ -37,6 +40,9 @@ void ReleaseFreePages();
 // of its result resident, with undefined content. Otherwise it waits briefly for other threads to
 // release memory, and throws kResourceExhausted.
 void AllocateWithinLimit(size_t byte_count, const std::function<void*()>& allocate);
+
+// As AllocateWithinLimit, for allocations that the caller makes while it holds the result.
+[[nodiscard]] ReleaseHandle ReserveProcessMemory(size_t byte_count);
 
 // Returns a buffer of `size` bytes, of which the first `resident_bytes` are needed at once. Near
 // the limit it comes from the spill space (spill_space.h), which takes sequential ones first.

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/executor.h"
+#include "io/content_reader.h"
 #include "io/factor_source.h"
 #include "io/footer_cache.h"
 #include "io/input_source.h"
@@ -35,6 +36,7 @@ struct SourceSpec {
   InputOptions options;
   Objective objective;
   AllowedRoots roots;
+  ListingCheck check_listing;  // May be empty.
   std::shared_ptr<FooterCache> footers = std::make_shared<FooterCache>();
 };
 
@@ -77,6 +79,7 @@ struct ArrowLibrary {
   decltype(&plugin::OpenModelOutput) open_model_output;
   decltype(&plugin::OpenSharedOutput) open_shared_output;
   std::string (*read_whole_file)(const std::string& location, const AllowedRoots& roots);
+  ContentReader (*open_object)(const std::string& location, const AllowedRoots& roots);
   ReleaseHandle (*count_steps)(std::atomic<uint64_t>&);  // See InputSource::CountSteps.
   void (*finalize_s3)();                                 // See S3ShutdownGuard.
 };

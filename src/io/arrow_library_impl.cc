@@ -1,6 +1,7 @@
 // The entry point of libdsgd_arrow.so.
 #include "io/arrow_library.h"
 #include "io/sources/file_system.h"
+#include "io/sources/file_version.h"
 
 namespace dsgd {
 
@@ -13,6 +14,7 @@ const ArrowLibrary kDsgdArrowPlugin = {.version = DSGD_VERSION,
                                        .open_model_output = plugin::OpenModelOutput,
                                        .open_shared_output = plugin::OpenSharedOutput,
                                        .read_whole_file = ReadWholeFile,
+                                       .open_object = OpenObject,
                                        .count_steps = SetArrowCallCounter,
                                        .finalize_s3 = FinalizeS3};
 

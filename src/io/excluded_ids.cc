@@ -41,25 +41,23 @@ bool IsColumnName(std::string_view text, const IdList& list) {
 
 }  // namespace
 
-ExcludedIds::ExcludedIds(ListLoader load_list, uint64_t hash_key, const AllocationGuard& guard)
+ExcludedIds::ExcludedIds(ListLoader load_list, uint64_t hash_key, const AllocationGuard& guard,
+                         const IdFilter& filter)
     : load_list_(std::move(load_list)), hash_key_(hash_key) {
   const std::shared_ptr<const IdList> list = load_list_();
   if (!list) return;
-  size_t free_count = 0;
-  list->VisitEntries([&](const ListEntry& entry) {
-    ++free_count;
-    VisitReadings(entry, [&](IdView id, bool) { free_count += id != entry.id ? 1 : 0; });
-  });
-  const size_t slot_count = free_count + (free_count + 3) / 4;
+  size_t free_count = CountReadings(*list, filter);
+  const size_t slot_count = GetSlotCount(free_count);
   guard(slot_count * sizeof(Key), [&] {
     slots_.resize(slot_count);
     return slots_.data();
   });
   const auto insert_key = [&](IdView id, uint64_t tag) {
+    has_other_key_ |= tag == kOtherReadingTag;
+    if (filter && !filter(id)) return;
     if (free_count-- == 0) RefuseChangedList(*list);
     const Key key = TagKey(ComputeKey(id), tag);
     slots_[FindSlot(key)] = key;
-    has_other_key_ |= tag == kOtherReadingTag;
   };
   digest_ = 1;
   list->VisitEntries([&](const ListEntry& entry) {
@@ -75,9 +73,26 @@ ExcludedIds::ExcludedIds(ListLoader load_list, uint64_t hash_key, const Allocati
   });
 }
 
-ExcludedIds::ExcludedIds(const IdList& list)
+ExcludedIds::ExcludedIds(const IdList& list, const IdFilter& filter)
     : ExcludedIds([&list] { return std::shared_ptr<const IdList>(&list, [](const IdList*) {}); },
-                  MixBits(1), [](size_t, const auto& allocate) { allocate(); }) {}
+                  MixBits(1), [](size_t, const auto& allocate) { allocate(); }, filter) {}
+
+size_t ExcludedIds::CountReadings(const IdList& list, const IdFilter& filter) {
+  size_t count = 0;
+  const auto count_id = [&](IdView id) { count += !filter || filter(id) ? 1 : 0; };
+  list.VisitEntries([&](const ListEntry& entry) {
+    count_id(entry.id);
+    VisitReadings(entry, [&](IdView id, bool) {
+      if (id != entry.id) count_id(id);
+    });
+  });
+  return count;
+}
+
+void ExcludedIds::VisitSpellings(IdView id, const std::function<void(IdView)>& visit) {
+  visit(id);
+  if (const auto text = NormalizeHexadecimal(id.text)) visit(IdView::FromText(*text));
+}
 
 size_t ExcludedIds::FindSlot(Key tagged_key) const {
   size_t index = tagged_key.first % slots_.size();

@@ -20,13 +20,24 @@ class ExcludedIds {
   // Two independent hashes of an id. The first is that of `hash_key`.
   using Key = std::pair<uint64_t, uint64_t>;
   using ListLoader = std::function<std::shared_ptr<const IdList>()>;
+  using IdFilter = std::function<bool(IdView)>;
   // Calls `allocate`, which returns `byte_count` bytes, or throws if they are not available.
   using AllocationGuard =
       std::function<void(size_t byte_count, const std::function<void*()>& allocate)>;
 
   // It calls `load_list` now, and again for the message of an error. A null list is empty.
-  ExcludedIds(ListLoader load_list, uint64_t hash_key, const AllocationGuard& guard);
-  explicit ExcludedIds(const IdList& list);  // `list` must outlive this object.
+  ExcludedIds(ListLoader load_list, uint64_t hash_key, const AllocationGuard& guard,
+              const IdFilter& filter = nullptr);
+  // `list` must outlive this object. With `filter`, it stores only the readings that pass it, so
+  // Contains and CheckId apply only to ids whose spellings (see VisitSpellings) all pass it.
+  explicit ExcludedIds(const IdList& list, const IdFilter& filter = nullptr);
+
+  // Calls `visit` for each reading that Contains may look up for `id`.
+  static void VisitSpellings(IdView id, const std::function<void(IdView)>& visit);
+  // Returns the memory of an object without a filter.
+  static uint64_t ComputeByteCount(const IdList& list) {
+    return GetSlotCount(CountReadings(list, nullptr)) * sizeof(Key);
+  }
 
   bool empty() const { return slots_.empty(); }
   bool HasOnlyHeader() const { return has_only_header_; }  // Also if it is empty.
@@ -50,6 +61,10 @@ class ExcludedIds {
   static constexpr uint64_t kListedTag = 1;
   static constexpr uint64_t kOtherReadingTag = 2;
 
+  static size_t CountReadings(const IdList& list, const IdFilter& filter);
+  static size_t GetSlotCount(size_t reading_count) {
+    return reading_count + (reading_count + 3) / 4;
+  }
   static Key TagKey(Key key, uint64_t tag) {
     return {key.first, (key.second & ~uint64_t{3}) | tag};
   }

@@ -9,7 +9,6 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "base/error.h"
@@ -17,6 +16,7 @@
 #include "io/arrow_library.h"
 #include "io/csv_id.h"
 #include "io/id_spelling.h"
+#include "io/json_array_parser.h"
 #include "io/location.h"
 #include "io/pinned_path.h"
 
@@ -38,17 +38,51 @@ constexpr size_t kMaxReportedEntryBytes = 80;
                              "more than once");
 }
 
-// `text` follows `line_count` lines of the file.
-void RequireUtf8(const std::string& location, std::string_view text, uint64_t line_count) {
-  const size_t valid_size = std::min(utf8_range::SpanStructurallyValid(text), text.find('\0'));
-  if (valid_size == text.size()) return;
-  throw Error(ErrorCode::kInvalidInput,
-              "{}, line {}: the file is not UTF-8 text; save it as UTF-8 with one id per line, "
-              "and neither compressed nor as Parquet",
-              location, line_count + std::ranges::count(text.substr(0, valid_size), '\n') + 1);
+// Passes the content of `list` in blocks of whole characters.
+void VisitUtf8Blocks(const IdList& list, const BlockVisitor& visit) {
+  constexpr size_t kMaxCharacterBytes = 4;
+  constexpr size_t kMaxBlockBytes = 65536;
+  std::string text;
+  uint64_t line_count = 0;
+  const auto require_size = [&](size_t max_size) {
+    if (text.size() <= max_size) return;
+    throw Error(ErrorCode::kInvalidInput,
+                "{}, line {}: the file is not UTF-8 text; save it as UTF-8 with one id per line, "
+                "and neither compressed nor as Parquet",
+                list.name, line_count + 1);
+  };
+  const auto add_bytes = [&](std::string_view bytes) {
+    for (size_t offset = 0; offset < bytes.size(); offset += kMaxBlockBytes) {
+      text.append(bytes.substr(offset, kMaxBlockBytes));
+      const std::string_view valid = std::string_view(text).substr(
+          0, std::min(utf8_range::SpanStructurallyValid(text), text.find('\0')));
+      line_count += std::ranges::count(valid, '\n');
+      require_size(valid.size() + kMaxCharacterBytes - 1);
+      visit(valid);
+      text.erase(0, valid.size());
+    }
+  };
+  list.read_content ? list.read_content(add_bytes) : add_bytes(list.content);
+  require_size(0);
 }
 
-}  // namespace
+// Calls visit(lines, text) for consecutive parts of the content, without the line break between two
+// parts. `text` has `lines` and at least the next kMaxIdBytes of the content, if there are as many.
+void VisitLineParts(const IdList& list, const auto& visit) {
+  std::string text;
+  size_t begin = 0;
+  VisitUtf8Blocks(list, [&](std::string_view block) {
+    text.append(block);
+    const size_t end = text.size() - std::min(text.size(), kMaxIdBytes);
+    const size_t last_break = std::string_view(text).substr(begin, end - begin).rfind('\n');
+    const size_t size = std::exchange(begin, end) + last_break;  // No line break precedes `begin`.
+    if (last_break == std::string_view::npos) return;
+    visit(std::string_view(text).substr(0, size), std::string_view(text));
+    text.erase(0, size + 1);
+    begin -= size + 1;
+  });
+  visit(std::string_view(text), std::string_view(text));
+}
 
 // One version of an open local file.
 class ListFile {
@@ -72,7 +106,7 @@ class ListFile {
   }
 
   // Reads the file once. Its content then decides whether it has changed, so neither a new
-  // modification time nor appended lines affect VisitParts.
+  // modification time nor appended lines affect VisitBlocks.
   void RecordContent() {
     std::string block;
     for (uint64_t offset = 0; AppendFirstReading(offset, block); block.clear()) {
@@ -81,32 +115,14 @@ class ListFile {
     }
   }
 
-  // Calls visit(lines, text) for consecutive parts of the recorded content, without the line break
-  // between two parts. `text` has `lines` and at least the next kMaxIdBytes of the file, if there
-  // are as many.
-  void VisitParts(const auto& visit) const {
+  void VisitBlocks(const BlockVisitor& visit) const {
     std::string text;
-    uint64_t line_count = 0;
-    const auto visit_prefix = [&](size_t size) {
-      const std::string_view lines = std::string_view(text).substr(0, size);
-      RequireUtf8(location_, lines, line_count);
-      visit(lines, std::string_view(text));
-      line_count += std::ranges::count(lines, '\n') + 1;
-    };
-    size_t begin = 0;
     for (const Block& block : blocks_) {
-      const std::string_view bytes = AppendBytes(block.offset, block.size, text);
-      if (HashBytes(bytes.data(), bytes.size()) != block.hash) ThrowChangeError();
-      const size_t end = text.size() - std::min(text.size(), kMaxIdBytes);
-      const size_t last_break = std::string_view(text).substr(begin, end - begin).rfind('\n');
-      const size_t size =
-          std::exchange(begin, end) + last_break;  // No line break precedes `begin`.
-      if (last_break == std::string_view::npos) continue;
-      visit_prefix(size);
-      text.erase(0, size + 1);
-      begin -= size + 1;
+      text.clear();
+      AppendBytes(block.offset, block.size, text);
+      if (HashBytes(text.data(), text.size()) != block.hash) ThrowChangeError();
+      visit(text);
     }
-    visit_prefix(text.size());
   }
 
  private:
@@ -163,8 +179,6 @@ class ListFile {
   std::vector<Block> blocks_;
 };
 
-namespace {
-
 ListFile OpenRegularFile(const std::string& location, const AllowedRoots& roots) {
   // Opening a named pipe would otherwise wait for a writer.
   constexpr int kFlags = O_RDONLY | O_NONBLOCK;
@@ -174,9 +188,9 @@ ListFile OpenRegularFile(const std::string& location, const AllowedRoots& roots)
   return {path.OpenEntry(kFlags), location, /*allows_pipe=*/false};
 }
 
-std::string ReadObject(const std::string& location, const AllowedRoots& roots) {
+ContentReader OpenObject(const std::string& location, const AllowedRoots& roots) {
   try {
-    return GetArrowLibrary().read_whole_file(location, roots);
+    return GetArrowLibrary().open_object(location, roots);
   } catch (const Error& error) {
     if (error.GetCode() != ErrorCode::kNotFound) throw;
     throw Error(ErrorCode::kNotFound, "{} is no object; a list of ids cannot be a prefix",
@@ -188,13 +202,12 @@ IdList::Format GetFormat(const std::string& location) {
   return location.ends_with(".ids.json") ? IdList::Format::kJson : IdList::Format::kLines;
 }
 
-IdList CreateList(const std::string& location, std::string content) {
-  RequireUtf8(location, content, 0);
-  return {location, std::move(content), GetFormat(location)};
+IdList CreateList(const std::string& location, ContentReader read_content) {
+  return {.name = location, .format = GetFormat(location), .read_content = std::move(read_content)};
 }
 
 // Calls visit(number, text, context) for each entry that is not empty. `context` has `text` and
-// what follows it, as in ListFile::VisitParts.
+// what follows it, as in VisitLineParts.
 void VisitTexts(const IdList& list, const auto& visit) {
   uint64_t number = 0;
   const auto visit_next = [&](std::string_view text, std::string_view context) {
@@ -210,20 +223,14 @@ void VisitTexts(const IdList& list, const auto& visit) {
     }
   };
   if (list.format == IdList::Format::kJson) {
-    std::vector<std::string> texts;
-    try {
-      ParseJsonText(list.content).get_to(texts);
-    } catch (const Json::exception&) {
-      throw Error(ErrorCode::kInvalidInput, "{} is not a JSON array of strings", list.name);
-    }
-    for (const std::string& text : texts) visit_next(text, text);
+    JsonArrayParser parser(list.name, [&](std::string_view text) { visit_next(text, text); });
+    VisitUtf8Blocks(list, [&](std::string_view block) { parser.ParseBlock(block); });
+    parser.Finish();
   } else if (list.format == IdList::Format::kArguments) {
     for (const std::string_view text : absl::StrSplit(list.content, '\0'))
       visit_next(text, list.content);
-  } else if (list.file) {
-    list.file->VisitParts(visit_lines);
   } else {
-    visit_lines(list.content, list.content);
+    VisitLineParts(list, visit_lines);
   }
 }
 
@@ -315,23 +322,24 @@ uint64_t ListEntry::ComputeDigestTerm() const {
   return term;
 }
 
-IdList IdList::Read(const std::string& location, const AllowedRoots& roots) {
-  if (IsS3Location(location)) return CreateList(location, ReadObject(location, roots));
-  return CreateList(location, OpenRegularFile(location, roots).ReadContent());
-}
-
 IdList IdList::Open(const std::string& location, const AllowedRoots& roots) {
-  if (IsS3Location(location) || GetFormat(location) != Format::kLines) return Read(location, roots);
+  if (IsS3Location(location)) return CreateList(location, OpenObject(location, roots));
   const auto file = std::make_shared<ListFile>(OpenRegularFile(location, roots));
   // A file that is unreadable or stalls does so in this call, which workers monitor.
   file->RecordContent();
-  return {.name = location, .file = file};
+  return CreateList(location, [file](const BlockVisitor& visit) { file->VisitBlocks(visit); });
 }
 
 IdList IdList::ReadOnce(const std::string& location) {
-  if (IsS3Location(location)) return Read(location, {});
-  const ListFile file(open(location.c_str(), O_RDONLY | O_CLOEXEC), location, /*allows_pipe=*/true);
-  return CreateList(location, file.ReadContent());
+  IdList list = CreateList(location, nullptr);
+  if (IsS3Location(location)) {
+    OpenObject(location, {})([&](std::string_view block) { list.content.append(block); });
+  } else {
+    const int descriptor = open(location.c_str(), O_RDONLY | O_CLOEXEC);
+    list.content = ListFile(descriptor, location, /*allows_pipe=*/true).ReadContent();
+  }
+  VisitUtf8Blocks(list, [](std::string_view) {});
+  return list;
 }
 
 IdList IdList::FromArguments(std::string option, const std::vector<std::string>& arguments) {
@@ -340,12 +348,23 @@ IdList IdList::FromArguments(std::string option, const std::vector<std::string>&
   return list;
 }
 
-Buffer IdList::Encode() const { return Buffer::CopyFrom(name + '\0' + content); }
+// The first blob is the name.
+void IdList::Encode(const std::function<void(Buffer)>& consume_blob) const {
+  constexpr size_t kMinBlobBytes = 8 << 20;
+  consume_blob(Buffer::CopyFrom(name));
+  std::string bytes;
+  VisitUtf8Blocks(*this, [&](std::string_view block) {
+    if (bytes.append(block).size() >= kMinBlobBytes)
+      consume_blob(Buffer::CopyFrom(std::exchange(bytes, {})));
+  });
+  if (!bytes.empty()) consume_blob(Buffer::CopyFrom(bytes));
+}
 
-IdList IdList::Decode(const Buffer& encoded) {
-  std::pair<std::string, std::string> parts =
-      absl::StrSplit(encoded.AsText(), absl::MaxSplits('\0', 1));
-  return CreateList(parts.first, std::move(parts.second));
+IdList IdList::Decode(size_t blob_count, std::function<Buffer(size_t)> load_blob) {
+  const std::string name(load_blob(0).AsText());
+  return CreateList(name, [blob_count, load = std::move(load_blob)](const BlockVisitor& visit) {
+    for (size_t index = 1; index < blob_count; ++index) visit(load(index).AsText());
+  });
 }
 
 void IdList::ApplyOptions(const InputOptions& options) {

@@ -7,11 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "io/content_reader.h"
 #include "io/input_source.h"
 
 namespace dsgd {
-
-class ListFile;
 
 // It is valid during one visit.
 struct ListEntry {
@@ -32,24 +31,22 @@ struct IdList {
     kArguments,  // CSV fields, each of which ends with a NUL byte.
   };
 
-  // Reads one version of a regular file or an S3 object. One named *.ids.json is JSON. Throws
-  // kInvalidInput unless it is UTF-8 text, and kNotFound or kIo if this machine cannot read it.
-  static IdList Read(const std::string& location, const AllowedRoots& roots);
-  // As Read, but the lines of a local file are not held in memory. Each visit reads them again from
-  // the open file, and throws kIo if they have changed. It ignores appended lines.
+  // Opens one version of a regular file or an S3 object. One named *.ids.json is JSON. Throws
+  // kNotFound or kIo if this machine cannot read it. Each visit reads the content again, except
+  // that of a small object, and throws kIo if it has changed. It ignores lines appended to a file.
   static IdList Open(const std::string& location, const AllowedRoots& roots);
-  // As Read, for a command that reads the list once, so that it may be a pipe.
+  // As Open, but it holds the content in memory, so that it may be a pipe.
   static IdList ReadOnce(const std::string& location);
   static IdList FromArguments(std::string option, const std::vector<std::string>& arguments);
 
-  // For the result of Read.
-  Buffer Encode() const;
-  static IdList Decode(const Buffer& encoded);
+  // For the result of Open. The result of Decode loads the blobs one at a time, for each visit.
+  void Encode(const std::function<void(Buffer)>& consume_blob) const;
+  static IdList Decode(size_t blob_count, std::function<Buffer(size_t)> load_blob);
 
   // Takes the job's rules for CSV ids.
   void ApplyOptions(const InputOptions& options);
 
-  // These throw kInvalidInput if the list is malformed.
+  // These throw kInvalidInput if the list is malformed or is not UTF-8 text.
   std::vector<std::string> ListTexts() const;  // The entries as they are written.
   void VisitEntries(const std::function<void(const ListEntry&)>& visit) const;
   uint64_t ComputeDigest() const;  // 1 plus the term of each entry, so their order is irrelevant.
@@ -65,7 +62,7 @@ struct IdList {
   std::string user_column;  // As in InputOptions, or empty.
   // If set, returns whether an entry's text is known to be an id as it is written.
   std::function<bool(std::string_view)> is_exact_id;
-  std::shared_ptr<const ListFile> file;  // If set, it replaces `content`.
+  ContentReader read_content;  // If set, it replaces `content`.
 };
 
 // Returns the location under which workers read a list. Throws kInvalidArgument if it names a

@@ -65,6 +65,7 @@ void SubtractNeutralRating(const RatingBatch& batch, float neutral_rating,
 void AppendSplits(const InputListing& other, void (SplitDescriptor::*set_flag)(bool),
                   InputListing& listing) {
   listing.has_file_versions &= other.has_file_versions;
+  listing.estimated_bytes += other.estimated_bytes;
   listing.fingerprint = Digest::Compute(listing.fingerprint + other.fingerprint).ToHex();
   listing.changed_at_ms = std::max(listing.changed_at_ms, other.changed_at_ms);
   for (const InputSplit& split : other.splits) {
@@ -132,8 +133,9 @@ class CombinedSource : public InputSource {
         ratings_spec_{
             GetRatingsOptions(spec.options),
             spec.options.ratings.value_column == "none" ? spec.objective : Objective::kRatings,
-            spec.roots},
-        groups_spec_{GetUserGroupOptions(spec.options), Objective::kPlays, spec.roots} {}
+            spec.roots, spec.check_listing},
+        groups_spec_{GetUserGroupOptions(spec.options), Objective::kPlays, spec.roots,
+                     spec.check_listing} {}
 
   InputListing ListSplits() const override {
     const InputOptions& options = spec_.options;
@@ -208,7 +210,7 @@ class CombinedSource : public InputSource {
     InputListing groups;
     RunWithTableErrors(TableKind::kUserGroups, [&] { groups = ListInputs(groups_spec_); });
     listing.warnings.insert(listing.warnings.end(), groups.warnings.begin(), groups.warnings.end());
-    for (InputSplit& split : groups.splits) split.is_validation = true;
+    for (InputSplit& split : groups.splits) split.is_validation = split.is_group = true;
     AppendSplits(groups, &SplitDescriptor::set_is_group, listing);
   }
 
@@ -239,7 +241,10 @@ class CombinedSource : public InputSource {
 }  // namespace
 
 std::string InputListing::ComputeVersion() const {
+  size_t size = fingerprint.size();
+  for (const InputSplit& split : splits) size += split.descriptor.size();
   std::string descriptors = fingerprint;
+  descriptors.reserve(size);
   for (const InputSplit& split : splits) descriptors += split.descriptor;
   return Digest::Compute(descriptors).ToHex();
 }
@@ -252,10 +257,11 @@ void CheckInputObjective(const InputOptions& options, Objective objective) {
 }
 
 std::shared_ptr<const InputSource> OpenInputSource(const InputOptions& options, Objective objective,
-                                                   const AllowedRoots& roots) {
+                                                   const AllowedRoots& roots,
+                                                   ListingCheck check_listing) {
   ValidateInputOptions(options);
   CheckInputObjective(options, objective);
-  const SourceSpec spec{options, objective, roots};
+  const SourceSpec spec{options, objective, roots, std::move(check_listing)};
   return std::make_shared<CombinedSource>(spec);
 }
 

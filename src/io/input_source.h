@@ -49,6 +49,7 @@ struct InputSplit {
   uint64_t estimated_row_count = 0;   // For balancing and early memory checks only.
   std::string descriptor;             // Private to the source; valid on every node.
   std::optional<uint32_t> partition;  // An index in InputListing::partitions.
+  bool is_group = false;              // As in RatingBatch. Only ListSplits sets it.
 };
 
 // Splits whose rows are cached together (input_partitions.h).
@@ -86,8 +87,9 @@ struct InputListing {
   // Every file has a version (sources/file_version.h), so an equal result of ComputeVersion means
   // equal rows. Otherwise nothing that was computed from this listing may serve a later job.
   bool has_file_versions = true;
-  int64_t changed_at_ms = 0;  // The latest time at which the fingerprint can have changed.
-  InputColumns columns;       // Of the first training input that has columns.
+  int64_t changed_at_ms = 0;     // The latest time at which the fingerprint can have changed.
+  uint64_t estimated_bytes = 0;  // The peak memory of the worker that lists and distributes it.
+  InputColumns columns;          // Of the first training input that has columns.
   // No pair repeats and no row is filtered out, so the estimated row counts are those of pairs.
   bool has_distinct_pairs = false;
   bool has_validation_time = false;  // InputOptions::validation_after is set.
@@ -143,8 +145,13 @@ using AllowedRoots = std::vector<std::string>;
 // Throws kInvalidArgument if options.ratings is set and does not apply to `objective`.
 void CheckInputObjective(const InputOptions& options, Objective objective);
 
+// It gets InputListing::estimated_bytes before most of them are allocated, and may throw
+// kResourceExhausted. Thread-safe.
+using ListingCheck = std::function<void(uint64_t byte_count)>;
+
 // Does no I/O. A path that resolves outside `roots` fails with kPermissionDenied when it is used.
 std::shared_ptr<const InputSource> OpenInputSource(const InputOptions& options, Objective objective,
-                                                   const AllowedRoots& roots);
+                                                   const AllowedRoots& roots,
+                                                   ListingCheck check_listing = nullptr);
 
 }  // namespace dsgd

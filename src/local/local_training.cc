@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "engine/blocking_engine.h"
+#include "ingest/guarded_source.h"
 #include "ingest/ingest.h"
 #include "model/schedule/schedule.h"
 #include "model/schedule/warm_start.h"
@@ -69,7 +70,7 @@ std::shared_ptr<const SegmentData> IngestSegment(const LocalTrainingSpec& spec,
   for (const Buffer& shard : spec.initial_shards) initial_shard_bytes += shard.size();
   const std::optional<ModelMetadata>& previous = spec.warm_start_metadata;
   const Ingest ingest({.options = spec.options,
-                       .source = OpenInputSource(spec.input, spec.options.objective, {}),
+                       .source = OpenGuardedSource(spec.input, spec.options.objective, {}),
                        .max_skipped_rows = spec.input.max_skipped_rows,
                        .min_item_pairs = spec.input.min_item_pairs,
                        .has_literal_ids = spec.input.has_literal_ids,

@@ -21,9 +21,9 @@ inline constexpr const char* kNoEligibleItemWarning =
     "the model or excluded; check the column item_id";
 
 struct EligibilitySpec {
-  std::vector<std::string> group_items;  // Inputs with the columns `group` and `item_id`.
-  std::vector<std::string> group_names;  // The users' groups, by GroupIndex.
-  IdColumn excluded_ids;                 // They are eligible for nobody.
+  std::vector<std::string> group_items;   // Inputs with the columns `group` and `item_id`.
+  std::vector<std::string> group_names;   // The users' groups, by GroupIndex.
+  const IdList* excluded_list = nullptr;  // Its items are eligible for nobody.
   DatasetSummary dataset;  // The model's. Its item ids decide whether the CSV field 7.0 is 7.
   AllowedRoots roots;
   std::function<void()> report_progress = [] {};  // Thread-safe. It may throw.
@@ -44,17 +44,29 @@ class EligibilityTable {
   GroupFlags FindFlags(const IdColumn& items) const;
   const std::vector<std::string>& GetWarnings() const { return warnings_; }
 
-  // Returns at least one blob. The blobs depend only on the set of rows, and on the groups.
-  std::vector<Buffer> Encode(Executor& executor) const;
+  // Passes at least one blob of the table to `consume_blob`, and returns the warnings. The blobs
+  // depend only on the set of rows, and on the groups. It reads the input once for each part of the
+  // table that fits into `budget_bytes`. Throws as the constructor, or kResourceExhausted if a
+  // single bucket exceeds the memory limit of the process.
+  static std::vector<std::string> Encode(const EligibilitySpec& spec, uint64_t budget_bytes,
+                                         Executor& executor,
+                                         const std::function<void(Buffer)>& consume_blob);
 
  private:
   class Builder;
 
   // The items of one range of hashes.
   struct Bucket {
+    uint64_t EstimateByteCount() const;
+    void Clear();
+
     shuffle::IdTable table;
     GroupFlags flags;  // By index in `table`.
   };
+
+  EligibilityTable();
+  void EncodeBuckets(Builder& builder, Executor& executor,
+                     const std::function<void(Buffer)>& consume_blob);
 
   std::vector<Bucket> buckets_;
   std::vector<uint8_t> unlisted_flags_;  // Of an item without a row.
@@ -66,7 +78,7 @@ class EligibilityTable {
 GroupFlags FindEncodedFlags(size_t blob_count, const std::function<Buffer(size_t)>& load_blob,
                             const IdColumn& items);
 
-// Returns a digest of the blobs of Encode, in 16 hexadecimal digits.
-std::string ComputeEligibilityId(const std::vector<Buffer>& blobs);
+// Returns 16 hexadecimal digits that identify the blobs of Encode.
+std::string ComputeEligibilityId(const std::vector<Digest>& blob_digests);
 
 }  // namespace dsgd

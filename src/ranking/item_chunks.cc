@@ -1,5 +1,6 @@
 #include "ranking/item_chunks.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
@@ -65,17 +66,29 @@ void CheckDistinctHashes(const std::vector<Shard>& columns, uint64_t seed) {
   }
 }
 
+// Its memory follows `items`, not the list.
+void CheckExcludedList(const SegmentBlobs& segment, const IdColumn& items) {
+  constexpr uint64_t kSpellingKey = MixBits(1);
+  absl::flat_hash_set<uint64_t> hashes(items.size());
+  for (size_t row = 0; row < items.size(); ++row) {
+    ExcludedIds::VisitSpellings(items[row],
+                                [&](IdView id) { hashes.insert(id.ComputeHash(kSpellingKey)); });
+  }
+  const IdList list = IdList::Decode(segment.excluded_list.size(), [&](size_t index) {
+    return segment.FetchBlob(segment.excluded_list[index]);
+  });
+  const ExcludedIds excluded(
+      list, [&](IdView id) { return hashes.contains(id.ComputeHash(kSpellingKey)); });
+  for (size_t row = 0; row < items.size(); ++row) excluded.CheckId(items[row]);
+}
+
 GroupFlags FindItemFlags(const SegmentBlobs& segment, const std::vector<Shard>& columns) {
   if (segment.eligibility.empty()) return {};
   IdColumn ids;
   for (const Shard& column : columns) {
     for (size_t row = 0; row < column.items.ids.size(); ++row) ids.Append(column.items.ids[row]);
   }
-  if (segment.excluded_list) {
-    const IdList list = IdList::Decode(segment.FetchBlob(*segment.excluded_list));
-    const ExcludedIds excluded(list);
-    for (size_t row = 0; row < ids.size(); ++row) excluded.CheckId(ids[row]);
-  }
+  if (!segment.excluded_list.empty()) CheckExcludedList(segment, ids);
   return FindEncodedFlags(
       segment.eligibility.size(),
       [&](size_t index) { return segment.FetchBlob(segment.eligibility[index]); }, ids);

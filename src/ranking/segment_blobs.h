@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <vector>
 
 #include "base/buffer.h"
@@ -25,8 +24,8 @@ struct SegmentBlobs {
   std::vector<Digest> shards;       // From first_stripe on. The first segment has all the model's.
   std::vector<Digest> known_items;  // See engine/known_item_blobs.h.
   bool excludes_validation_pairs = false;
-  std::vector<Digest> eligibility;      // From EligibilityTable::Encode; empty if all items are.
-  std::optional<Digest> excluded_list;  // From IdList::Encode, to be checked against the items.
+  std::vector<Digest> eligibility;    // From EligibilityTable::Encode; empty if all items are.
+  std::vector<Digest> excluded_list;  // From IdList::Encode, to be checked against the items.
   BlobFetcher start_fetch;
 };
 

@@ -10,7 +10,7 @@
 #include "base/executor.h"
 #include "base/release_handle.h"
 #include "blob/blob_service.h"
-#include "io/input_source.h"
+#include "ingest/guarded_source.h"
 #include "net/network.h"
 #include "protocol/coordinator_link.h"
 #include "worker/metered_executor.h"
@@ -39,7 +39,7 @@ struct WorkerContext {
   AllowedRoots allowed_roots;
   std::function<void(const ProgressEvent&)> on_progress;  // May be empty.
   std::function<void(const VisitEvent&)> on_visit;        // May be empty.
-  std::function<decltype(OpenInputSource)> open_input = OpenInputSource;
+  std::function<decltype(OpenGuardedSource)> open_input = OpenGuardedSource;
   // The CPU time of the executor and of the loop.
   std::function<Duration()> get_cpu_time = Duration::zero;
   std::function<Duration()> get_loop_time = Duration::zero;

@@ -13,7 +13,10 @@
 | One checksum per partition for all dropped users | A later job divides the users differently among its workers |
 | Keep only a worker's own range of the list | Not tried. The ranges are not known when a worker offers its snapshots, and another spelling of an id has another hash |
 
-**What remains.** Every worker has the table of the whole list, so more workers do not help, and `--dry-run` does not count it. A list on S3 or in JSON is still held as text, outside the guard.
+Lists in JSON and on S3 were still held as text: 1M ids of 100 bytes took 218 to 443 MiB under a limit of 100. JSON is now parsed incrementally. An object over 16 MiB is read in blocks, with its ETag checked after each,
+so every worker downloads it twice instead of once, and its replacement meanwhile is an error. A copy in `TMPDIR` was rejected, since that may be in memory or read-only. The sampled estimate counts the table.
+
+**What remains.** Every worker has the table of the whole list, so more workers do not help.
 A worker that divides a snapshot sends all of its dropped users to each receiver.
 
-**Tests.** `test_a_long_list_of_excluded_users_stays_within_the_limit`, `test_a_list_whose_hashes_exceed_the_limit_is_refused`, `test_users_who_are_excluded_from_many_days_stay_within_the_limit` and `IdListTest`.
+**Tests.** `test_a_long_list_of_excluded_users_stays_within_the_limit`, `test_a_list_whose_hashes_exceed_the_limit_is_refused`, `test_users_who_are_excluded_from_many_days_stay_within_the_limit` `test_a_long_list_of_excluded_users_is_not_held_as_text` and `IdListTest`.

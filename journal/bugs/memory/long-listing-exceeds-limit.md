@@ -10,6 +10,9 @@
 
 Reading each tiny file during the listing would leave one location per split, but cost a request per file on every night.
 
-**What remains.** The listing takes about 3 kB per file on worker 0, outside the guard and the estimate, and more if the names have little in common.
+300,000 such files still peaked at 781 MiB under 400. The listing is now encoded without a second copy, and is admitted before any descriptor is created, at 1,280 bytes per file plus 10 per byte of its location.
+That job is refused after 10 s at a peak of 359 MiB, and peaks at 606 MiB with the named amount. The sampled estimate counts the listing too.
 
-**Test.** `FileSourceTest.ASplitAfterTinyFilesDoesNotRepeatTheirLocations`.
+**What remains.** The names of the files take up to 1.2 kB each before that check. The first refusal names only the listing's amount, since the input cannot be sampled without it.
+
+**Tests.** `test_a_listing_that_exceeds_the_limit_is_refused_with_its_amount` and `FileSourceTest.ASplitAfterTinyFilesDoesNotRepeatTheirLocations`.

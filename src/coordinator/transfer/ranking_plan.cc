@@ -25,13 +25,17 @@ proto::transfer::SegmentBlobs RankingPlan::DescribeSegment(uint32_t segment) con
     description.add_shards(shards_.at(stripe).ToHex());
   }
   for (const Digest& blob : blobs) description.add_known_items(blob.ToHex());
-  for (const Digest& blob : eligibility_) description.add_eligibility(blob.ToHex());
+  for (size_t index = 0; index < eligibility_.size(); ++index) {
+    *(index < table_blob_count_ ? description.add_eligibility() : description.add_excluded_list()) =
+        eligibility_[index].ToHex();
+  }
   description.set_excludes_validation_pairs(known_items_.includes_validation_pairs);
   return description;
 }
 
 void RankingPlan::RecordEligibility(const proto::transfer::Result& result) {
   eligibility_ = ParseDigests(result.chunk_digests());
+  table_blob_count_ = result.table_blob_count();
 }
 
 void RankingPlan::RecordSplit(const std::string& worker, const proto::transfer::Result& result,

@@ -32,6 +32,7 @@ class RankingPlan {
   proto::transfer::SegmentBlobs DescribeSegment(uint32_t segment) const;
 
   void RecordEligibility(const proto::transfer::Result& result);
+  const std::vector<Digest>& GetEligibilityBlobs() const { return eligibility_; }
   void RecordSplit(const std::string& worker, const proto::transfer::Result& result,
                    Buffer catalog);
   // Forgets the splits of a failed worker, and returns their segments.
@@ -52,6 +53,7 @@ class RankingPlan {
   const std::vector<Digest>& shards_;
   const KnownItems& known_items_;
   std::vector<Digest> eligibility_;  // The blobs of READ_ELIGIBILITY.
+  size_t table_blob_count_ = 0;      // As in its result.
   std::vector<Segment> segments_;
 };
 

@@ -302,12 +302,16 @@ uint64_t TransferAttempt::EstimateTaskMemory() const {
     shard_bytes = std::max(shard_bytes, blobs_.GetBlobSize(shard));
   const uint64_t id_bytes =
       size.shard_id_bytes * (16 * shard_bytes / (size.shard_bytes + 1) + 1) / 16;
-  // SPLIT_ITEMS holds a segment's items and their chunks, and RANK_SEGMENT a stripe's known items.
-  // All steps count them, so that the first one refuses with the whole amount.
+  uint64_t eligibility_bytes = 0;
+  for (const Digest& blob : ranking_.GetEligibilityBlobs())
+    eligibility_bytes = std::max(eligibility_bytes, 2 * blobs_.GetBlobSize(blob));
+  // SPLIT_ITEMS holds a segment's items, their chunks and a decoded blob of eligible items, and
+  // RANK_SEGMENT a stripe's known items. All steps count them, so that the first one refuses with
+  // the whole amount.
   const uint64_t ranking_bytes =
       model_.top_k == 0
           ? 0
-          : std::max(2 * size.item_bytes / ranking_.GetSegmentCount(),
+          : std::max(2 * size.item_bytes / ranking_.GetSegmentCount() + eligibility_bytes,
                      kKnownItemBytesPerPair * dataset.training_count / model_.shards.size());
   const uint64_t pair_bytes =
       model_.known_items.segment_blobs.empty()

@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "ingest/memory_guard.h"
 #include "io/id_spelling.h"
 
 namespace dsgd::shuffle {
@@ -23,28 +24,43 @@ void VisitUnmatchedUsers(const RatingGroup& users, const auto& visit) {
   }
 }
 
+// It indexes the smaller side, since a table may have far more users than the log.
 void CheckStripeSpellings(const RatingGroup& users, const Pieces& pieces, bool has_literal_ids) {
-  struct Spelling {
-    IdView id;
-    bool is_from_table;
-  };
-  absl::flat_hash_map<std::string, Spelling> spellings;  // By the normalized one.
-  const auto check_match = [](const Spelling& left, const Spelling& right) {
-    if (left.is_from_table == right.is_from_table) return;
-    RefuseMisspelledUser((left.is_from_table ? right : left).id,
-                         (left.is_from_table ? left : right).id);
-  };
-  for (const Buffer& piece : pieces) {
-    for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
-      const auto [id, is_from_table] = reader.ReadCountedId();
-      const Spelling spelling{id, is_from_table != 0};
-      const std::string normalized = NormalizeIdSpelling(id, has_literal_ids).value_or("");
-      check_match(spellings.try_emplace(normalized, spelling).first->second, spelling);
+  constexpr size_t kBytesPerSpelling = 192;
+  // Calls visit(id, is_received) for the ids of one side. Those that are not received are keys as
+  // they are.
+  const auto visit_side = [&](bool is_table, const auto& visit) {
+    for (const Buffer& piece : pieces) {
+      for (ByteReader reader(piece.AsText()); !reader.IsAtEnd();) {
+        const auto [id, is_from_table] = reader.ReadCountedId();
+        if ((is_from_table != 0) == is_table) visit(id, true);
+      }
     }
-  }
-  VisitUnmatchedUsers(users, [&](IdView id, bool is_from_table) {
-    const auto entry = spellings.find(id.ToText());
-    if (entry != spellings.end()) check_match(entry->second, {id, is_from_table});
+    VisitUnmatchedUsers(users, [&](IdView id, bool is_from_table) {
+      if (is_from_table == is_table) visit(id, false);
+    });
+  };
+  const auto get_key = [&](IdView id, bool is_received) {
+    return is_received ? NormalizeIdSpelling(id, has_literal_ids).value_or("") : id.ToText();
+  };
+  size_t table_count = 0;
+  size_t log_count = 0;
+  visit_side(true, [&](IdView, bool) { ++table_count; });
+  visit_side(false, [&](IdView, bool) { ++log_count; });
+  const size_t indexed_count = std::min(table_count, log_count);
+  if (indexed_count == 0) return;
+  const bool indexes_table = table_count < log_count;
+  absl::flat_hash_map<std::string, IdView> spellings;  // By the normalized one.
+  ReleaseHandle reservation = ReserveProcessMemory(indexed_count * kBytesPerSpelling);
+  spellings.reserve(indexed_count);
+  visit_side(indexes_table, [&](IdView id, bool is_received) {
+    spellings.try_emplace(get_key(id, is_received), id);
+  });
+  reservation.reset();
+  visit_side(!indexes_table, [&](IdView id, bool is_received) {
+    const auto entry = spellings.find(get_key(id, is_received));
+    if (entry == spellings.end()) return;
+    RefuseMisspelledUser(indexes_table ? id : entry->second, indexes_table ? entry->second : id);
   });
 }
 

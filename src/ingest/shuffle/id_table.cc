@@ -76,6 +76,8 @@ std::vector<uint32_t> SortIds(const IdColumn& ids, uint64_t hash_key) {
 
 std::vector<HashedId> SortHashedIds(const IdColumn& ids, uint64_t hash_key) {
   std::vector<HashedId> sorted;
+  const ReleaseHandle reservation =
+      ReserveProcessMemory(ids.size() * (sizeof(HashedId) + sizeof(uint64_t)));
   sorted.reserve(ids.size());
   for (const uint32_t index : SortIds(ids, hash_key))
     sorted.push_back(HashedId::Create(ids[index], 0, index));

@@ -16,6 +16,8 @@
 namespace dsgd::shuffle {
 namespace {
 
+constexpr uint32_t kUsersPerReservation = 1 << 15;
+
 // The series of one pair in one role, training or validation.
 struct RoleSums {
   bool has_rows = false;
@@ -45,6 +47,7 @@ class GroupBuilder {
 
   void AddUser(uint32_t user, std::span<const LoggedRow> rows,
                const std::optional<PlainPairs>& plain_pairs = std::nullopt) {
+    if ((user + 1) % kUsersPerReservation == 0) ReserveGrowth(user);
     user_ = user;
     const uint64_t earlier_overlap_count = group_.overlapping_validation_pair_count;
     rows = ReadTraits(rows);
@@ -105,6 +108,13 @@ class GroupBuilder {
   static bool IsHeldOut(uint32_t logged_item) { return logged_item % 2 != 0; }
   static bool IsHeldOutSum(const PairSum& sum) {
     return IsHeldOut(sum.item) || (sum.series & kValidationSeries) != 0;
+  }
+
+  // A vector by user exists twice while it grows.
+  void ReserveGrowth(size_t user_count) {
+    growth_reservation_.reset();
+    growth_reservation_ = ReserveProcessMemory(
+        std::max(user_count * sizeof(std::span<ItemValue>), group_.users.GetTextBytes()));
   }
 
   // Appends the user's traits, and returns the other rows.
@@ -282,6 +292,7 @@ class GroupBuilder {
   const bool sums_values_;
   PairMerger merger_;
   PlainPairSummer plain_summer_;
+  ReleaseHandle growth_reservation_;
   // The current user and its ratings.
   uint32_t user_ = 0;
   GuardedVector<LoggedRow> pair_rows_;

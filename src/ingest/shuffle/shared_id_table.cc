@@ -115,6 +115,9 @@ double SharedIdTable::ComputeMeanTextBytes() const {
 }
 
 IdColumn SharedIdTable::CopyIds(std::span<const uint32_t> indices) const {
+  // The text is copied whenever it doubles.
+  const ReleaseHandle reservation = ReserveProcessMemory(
+      indices.size() * (sizeof(uint64_t) + 2 * text_bytes_ / (uint64_t{index_limit_} + 1)));
   IdColumn ids;
   ids.reserve(indices.size());
   VisitIds(indices, [&](size_t /*position*/, const IdView& id) { ids.Append(id); });

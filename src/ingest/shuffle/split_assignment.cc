@@ -21,7 +21,9 @@ std::set<uint32_t> CreateIndexSet(uint32_t count) {
 }
 
 Buffer EncodeAssignment(const Assignment& assignment) {
-  return Buffer::CopyFrom(assignment.SerializeAsString());
+  Buffer encoded = Buffer::Allocate(assignment.ByteSizeLong());
+  assignment.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(encoded.mutable_data()));
+  return encoded;
 }
 
 void CheckFingerprint(const std::string& fingerprint, const std::string& expected_fingerprint) {

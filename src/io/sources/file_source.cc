@@ -2,7 +2,9 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
+#include <exception>
 #include <filesystem>
 #include <map>
 #include <optional>
@@ -80,8 +82,12 @@ struct PlannedInput {
   std::map<std::string, FileSample> samples;           // By extension.
 };
 
-// Returns nothing if PlanInput does.
-std::optional<PlannedInput> PlanAndSampleInput(InputFiles& input, const SourceSpec& spec) {
+// Fitted to the peaks in journal/bugs/memory/long-listing-exceeds-limit.md.
+uint64_t EstimateListingBytes(const FileInfo& file) { return 1280 + 10 * file.path().size(); }
+
+// Returns nothing if PlanInput does. It adds to `listing_bytes`, as InputListing::estimated_bytes.
+std::optional<PlannedInput> PlanAndSampleInput(InputFiles& input, const SourceSpec& spec,
+                                               std::atomic<uint64_t>& listing_bytes) {
   const std::vector<std::string> names = ResolveColumnIndexes(input.table_columns, spec.options);
   for (auto& [location, entry] : input.file_list) {
     entry.mutable_indexed_column_names()->Assign(names.begin(), names.end());
@@ -89,6 +95,10 @@ std::optional<PlannedInput> PlanAndSampleInput(InputFiles& input, const SourceSp
   PlannedInput plan;
   // The states are recorded first, so that a change after the layout was chosen is noticed.
   std::optional<InputLayout> layout = PlanInput(input, spec, [&](std::span<const FileInfo> files) {
+    for (const FileInfo& file : files) {
+      if (!plan.descriptors.contains(file.path())) listing_bytes += EstimateListingBytes(file);
+    }
+    if (spec.check_listing) spec.check_listing(listing_bytes);
     std::vector<std::pair<const FileInfo*, SplitDescriptor*>> new_files;
     for (const FileInfo& file : files) {
       const auto [entry, is_new] = plan.descriptors.try_emplace(file.path());
@@ -221,13 +231,26 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
       inputs, spec.roots,
       [&](const std::string& location) { return IsPartitionOutsideWindow(location, spec); });
   std::vector<PlannedInput> plans(inputs.size());
+  std::vector<std::exception_ptr> memory_errors(inputs.size());
+  std::atomic<uint64_t> listing_bytes = listing.estimated_bytes;
   RunRequestsInParallel(inputs.size(), [&](size_t index) {
     CheckTableFiles(listed_inputs[index], spec);
-    std::optional<PlannedInput> plan;
-    while (!(plan = PlanAndSampleInput(listed_inputs[index], spec)))
-      listed_inputs[index] = std::move(ListInputFiles({inputs[index]}, spec.roots).front());
-    plans[index] = *std::move(plan);
+    try {
+      std::optional<PlannedInput> plan;
+      while (!(plan = PlanAndSampleInput(listed_inputs[index], spec, listing_bytes)))
+        listed_inputs[index] = std::move(ListInputFiles({inputs[index]}, spec.roots).front());
+      plans[index] = *std::move(plan);
+    } catch (const Error& error) {
+      if (error.GetCode() != ErrorCode::kResourceExhausted) throw;
+      memory_errors[index] = std::current_exception();
+    }
   });
+  // A refusal names the amount for all inputs.
+  listing.estimated_bytes = listing_bytes;
+  if (spec.check_listing) spec.check_listing(listing_bytes);
+  for (const std::exception_ptr& error : memory_errors) {
+    if (error) std::rethrow_exception(error);
+  }
   std::vector<std::string> side_files;
   for (size_t input_index = 0; input_index < inputs.size(); ++input_index) {
     const InputFiles& input = listed_inputs[input_index];
@@ -241,6 +264,7 @@ void plugin::ListFileSplits(const std::vector<std::string>& inputs, bool is_vali
     std::vector<std::string> previous_locations;
     for (const FileInfo& file : input.files) {
       SplitDescriptor descriptor = std::move(descriptors.at(file.path()));
+      descriptors.erase(file.path());
       listing.has_file_versions &= !descriptor.file_version().empty();
       descriptor.set_may_be_empty(input.is_dataset);
       if (const auto* entry = input.FindListEntry(file.path())) {

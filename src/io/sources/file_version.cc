@@ -79,6 +79,13 @@ std::optional<std::string> FindLocalFileVersion(const std::string& path,
                      is_hashed ? HashFileContent(path, roots) : 0);
 }
 
+// Returns the size and the entity tag, which some servers omit.
+std::pair<int64_t, std::string> GetObjectVersion(arrow::io::RandomAccessFile& object,
+                                                 const std::string& location) {
+  return {GetValueOrThrow(object.GetSize(), location),
+          GetValueOrThrow(object.ReadMetadata(), location)->Get("ETag").ValueOr("")};
+}
+
 }  // namespace
 
 std::optional<std::string> FindFileVersion(const std::string& location,
@@ -92,7 +99,28 @@ std::optional<std::string> FindFileVersion(const std::string& location,
 
 std::string FetchEntityTag(const std::string& location, const AllowedRoots& roots) {
   const auto file = GetValueOrThrow(OpenFileSystem(location, roots).OpenFile(), location, kInvalid);
-  return GetValueOrThrow(file->ReadMetadata(), location, kInvalid)->Get("ETag").ValueOr("");
+  return GetObjectVersion(*file, location).second;
+}
+
+ContentReader OpenObject(const std::string& location, const AllowedRoots& roots) {
+  static constexpr int64_t kBlockBytes = int64_t{16} << 20;
+  const FileSystemPath path = OpenFileSystem(location, roots);
+  const auto object = GetValueOrThrow(path.OpenFile(), location);
+  const auto version = GetObjectVersion(*object, location);
+  if (version.first <= kBlockBytes)
+    return [content = path.ReadContent()](const BlockVisitor& visit) { visit(content); };
+  return [=](const BlockVisitor& visit) {
+    const auto block = std::make_unique_for_overwrite<char[]>(kBlockBytes);
+    for (int64_t offset = 0; offset < version.first; offset += kBlockBytes) {
+      const int64_t size = std::min(kBlockBytes, version.first - offset);
+      const int64_t read_size =
+          GetValueOrThrow(object->ReadAt(offset, size, block.get()), location);
+      if (read_size != size ||
+          GetObjectVersion(*GetValueOrThrow(path.OpenFile(), location), location) != version)
+        throw Error(ErrorCode::kIo, "{} has changed while it was read", location);
+      visit({block.get(), static_cast<size_t>(size)});
+    }
+  };
 }
 
 }  // namespace dsgd

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "io/content_reader.h"
 #include "io/input_source.h"
 
 namespace dsgd {
@@ -24,5 +25,8 @@ std::optional<std::string> FindFileVersion(const std::string& location,
 
 // Returns the ETag of the S3 object at `location`, or "" if the server sends none.
 std::string FetchEntityTag(const std::string& location, const AllowedRoots& roots);
+
+// For an S3 object. A small one is read now, and any other on each call of the result.
+ContentReader OpenObject(const std::string& location, const AllowedRoots& roots);
 
 }  // namespace dsgd

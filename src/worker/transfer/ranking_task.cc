@@ -25,6 +25,12 @@ constexpr uint64_t kRankingMemoryDivisor = 2;
 constexpr uint64_t kMinRankingMemoryDivisor = 32;  // Of the memory limit.
 constexpr Duration kCancellationCheckInterval = std::chrono::milliseconds(100);
 
+void WaitUntilReady(const RankingTaskContext& context, const auto& future) {
+  while (future.wait_for(kCancellationCheckInterval) != std::future_status::ready)
+    context.check_cancellation();
+  context.report_progress();
+}
+
 PendingBlob StartFetch(const RankingTaskContext& context, const Digest& digest) {
   const auto promise = std::make_shared<std::promise<Buffer>>();
   const auto fetch = std::make_shared<ReleaseHandle>();  // Only the loop may set or release it.
@@ -35,12 +41,21 @@ PendingBlob StartFetch(const RankingTaskContext& context, const Digest& digest) 
   const ReleaseHandle cancellation =
       MakeReleaseHandle([&loop = context.loop, fetch] { loop.Post([fetch] { fetch->reset(); }); });
   return [&context, content, cancellation] {
-    while (content.wait_for(kCancellationCheckInterval) != std::future_status::ready) {
-      context.check_cancellation();
-    }
-    context.report_progress();
+    WaitUntilReady(context, content);
     return content.get();
   };
+}
+
+// Returns once the blob is written, so that the task holds one at a time.
+Digest StoreTaskBlob(const RankingTaskContext& context, Buffer content) {
+  const Digest digest = Digest::Compute(content.AsText());
+  const auto promise = std::make_shared<std::promise<void>>();
+  const std::future<void> written = promise->get_future();
+  context.loop.Post([&blobs = context.blobs, digest, content = std::move(content), promise] {
+    blobs.Store(digest, content, [promise] { promise->set_value(); });
+  });
+  WaitUntilReady(context, written);
+  return digest;
 }
 
 uint64_t MeasureMemoryBudget(uint64_t limit_bytes) {
@@ -49,21 +64,21 @@ uint64_t MeasureMemoryBudget(uint64_t limit_bytes) {
   return std::max(unused_bytes / kRankingMemoryDivisor, limit_bytes / kMinRankingMemoryDivisor);
 }
 
+uint64_t CountFittingThreads(const RankingTaskContext& context, uint64_t thread_bytes) {
+  return std::clamp<uint64_t>(
+      MeasureMemoryBudget(context.node.memory_limit_bytes) / (thread_bytes + 1), 1,
+      std::max<uint64_t>(context.node.thread_count, 1));
+}
+
 SegmentBlobs OpenSegment(const RankingTaskContext& context) {
   const proto::transfer::SegmentBlobs& segment = context.task.segment();
-  std::vector<Digest> eligibility = ParseDigests(segment.eligibility());
-  std::optional<Digest> excluded_list;
-  if (!eligibility.empty() && context.task.has_exclude_file()) {
-    excluded_list = eligibility.back();
-    eligibility.pop_back();
-  }
   return {.metadata = context.metadata,
           .first_stripe = segment.first_stripe(),
           .shards = ParseDigests(segment.shards()),
           .known_items = ParseDigests(segment.known_items()),
           .excludes_validation_pairs = segment.excludes_validation_pairs(),
-          .eligibility = std::move(eligibility),
-          .excluded_list = excluded_list,
+          .eligibility = ParseDigests(segment.eligibility()),
+          .excluded_list = ParseDigests(segment.excluded_list()),
           .start_fetch = [&context](const Digest& digest) { return StartFetch(context, digest); }};
 }
 
@@ -71,11 +86,11 @@ SegmentBlobs OpenSegment(const RankingTaskContext& context) {
 
 void CheckItemRestrictions(const proto::transfer::Task& task, const AllowedRoots& roots) {
   CheckGroupItems({task.group_items().begin(), task.group_items().end()}, roots);
-  if (task.has_exclude_file()) IdList::Read(task.exclude_file(), roots).ComputeDigest();
+  if (task.has_exclude_file()) IdList::Open(task.exclude_file(), roots).ComputeDigest();
 }
 
-std::vector<Buffer> RunEligibilityTask(const RankingTaskContext& context, const AllowedRoots& roots,
-                                       proto::transfer::Result& result) {
+void RunEligibilityTask(const RankingTaskContext& context, const AllowedRoots& roots,
+                        proto::transfer::Result& result) {
   const proto::transfer::Task& task = context.task;
   const DatasetSummary dataset = ModelInfo::Parse(context.metadata).dataset;
   EligibilitySpec spec{.group_items = {task.group_items().begin(), task.group_items().end()},
@@ -87,30 +102,34 @@ std::vector<Buffer> RunEligibilityTask(const RankingTaskContext& context, const 
     for (const GroupCounts& group : dataset.groups) spec.group_names.push_back(group.name);
   }
   std::optional<IdList> list;
+  bool has_other_readings = false;
   if (task.has_exclude_file()) {
-    list = IdList::Read(task.exclude_file(), roots);
-    if (dataset.item_id_type != IdType::kString) ExcludedIds(*list).RequireIntegers();
-    list->VisitEntries([&](const ListEntry& entry) { spec.excluded_ids.Append(entry.id); });
+    spec.excluded_list = &list.emplace(IdList::Open(task.exclude_file(), roots));
+    const ExcludedIds excluded(*list, [](IdView) { return false; });
+    if (dataset.item_id_type != IdType::kString) excluded.RequireIntegers();
+    has_other_readings = excluded.HasOtherReadings();
   }
-  ThreadPool pool(context.node.thread_count, kRankingNiceIncrement);
-  const EligibilityTable table(spec, pool);
-  for (const std::string& warning : table.GetWarnings()) result.add_warnings(warning);
-  std::vector<Buffer> blobs = table.Encode(pool);
-  result.set_eligibility_id(ComputeEligibilityId(blobs));
-  // The tasks that hold the items compare them with the list, whose blob is the last.
-  if (list) blobs.push_back(list->Encode());
-  for (const Buffer& blob : blobs) result.add_chunk_digests(Digest::Compute(blob.AsText()).ToHex());
-  return blobs;
+  constexpr uint64_t kReaderBytes = 32 << 20;
+  ThreadPool pool(CountFittingThreads(context, kReaderBytes), kRankingNiceIncrement);
+  std::vector<Digest> digests;
+  const auto store_blob = [&](Buffer blob) {
+    digests.push_back(StoreTaskBlob(context, std::move(blob)));
+  };
+  const uint64_t budget_bytes = MeasureMemoryBudget(context.node.memory_limit_bytes);
+  for (const std::string& warning : EligibilityTable::Encode(spec, budget_bytes, pool, store_blob))
+    result.add_warnings(warning);
+  result.set_eligibility_id(ComputeEligibilityId(digests));
+  result.set_table_blob_count(digests.size());
+  // The tasks that hold the items compare them with those readings.
+  if (has_other_readings) list->Encode(store_blob);
+  for (const Digest& digest : digests) result.add_chunk_digests(digest.ToHex());
 }
 
 ItemChunks RunSplitTask(const RankingTaskContext& context) {
   // Each thread holds a shard.
   const uint64_t shard_bytes =
       StoredSize(context.metadata.get<ModelMetadata>()).GetDecodedShardBytes();
-  ThreadPool pool(
-      std::clamp<uint64_t>(MeasureMemoryBudget(context.node.memory_limit_bytes) / (shard_bytes + 1),
-                           1, std::max<uint64_t>(context.node.thread_count, 1)),
-      kRankingNiceIncrement);
+  ThreadPool pool(CountFittingThreads(context, shard_bytes), kRankingNiceIncrement);
   return SplitItems(OpenSegment(context), pool);
 }
 

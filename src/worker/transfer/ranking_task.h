@@ -28,9 +28,9 @@ struct RankingTaskContext {
 // Throws if the task's group_items or exclude_file cannot be read.
 void CheckItemRestrictions(const proto::transfer::Task& task, const AllowedRoots& roots);
 
-// Returns the blobs, and sets the fields of `result` that describe them.
-std::vector<Buffer> RunEligibilityTask(const RankingTaskContext& context, const AllowedRoots& roots,
-                                       proto::transfer::Result& result);
+// Stores the blobs, and sets the fields of `result` that describe them.
+void RunEligibilityTask(const RankingTaskContext& context, const AllowedRoots& roots,
+                        proto::transfer::Result& result);
 
 ItemChunks RunSplitTask(const RankingTaskContext& context);
 

@@ -81,7 +81,7 @@ struct TransferService::Operation {
   Buffer metadata_text;
   Buffer shard;                     // The blob that a task writes to a location, or has read.
   Buffer item_catalog;              // The output of SPLIT_ITEMS, or the input of RANK_SEGMENT.
-  std::vector<Buffer> item_chunks;  // The output of SPLIT_ITEMS or READ_ELIGIBILITY.
+  std::vector<Buffer> item_chunks;  // The output of SPLIT_ITEMS.
   std::function<void()> check_cancellation;  // Thread-safe.
   proto::transfer::Result result;
   std::atomic<bool> has_progressed = false;
@@ -245,10 +245,8 @@ void TransferService::RunOperation(Operation& operation,
   const Json metadata = ParseJsonText(std::exchange(operation.metadata_text, {}).AsText());
   const RankingTaskContext ranking{task,   metadata,        link_.GetIdentity(),         loop_,
                                    blobs_, report_progress, operation.check_cancellation};
-  if (task.kind() == Task::READ_ELIGIBILITY) {
-    operation.item_chunks = RunEligibilityTask(ranking, roots_, operation.result);
-    return;
-  }
+  if (task.kind() == Task::READ_ELIGIBILITY)
+    return RunEligibilityTask(ranking, roots_, operation.result);
   if (task.kind() == Task::CHECK) {
     CheckItemRestrictions(task, roots_);
     // Whether the location has this version's table depends on the eligibility_id.

@@ -1,5 +1,7 @@
 #include "io/id_list.h"
 
+#include <nlohmann/json.hpp>
+
 #include "io/excluded_ids.h"
 #include "unit/io/input_test_support.h"
 
@@ -30,7 +32,7 @@ TEST_F(IdListTest, AnOpenListHasTheEntriesOfTheWholeText) {
   EXPECT_TRUE(list.content.empty());
   const std::vector<std::string> entries = DescribeEntries(list);
   EXPECT_EQ(entries.size(), 60'001);
-  EXPECT_EQ(entries, DescribeEntries(IdList::Read(path, {})));
+  EXPECT_EQ(entries, DescribeEntries(IdList::ReadOnce(path)));
   const ExcludedIds excluded(list);
   EXPECT_EQ(excluded.GetDigest(), list.ComputeDigest());
   for (int index = 1; index < 70'000; ++index) {
@@ -72,6 +74,30 @@ TEST_F(IdListTest, AnOpenListIgnoresANewModificationTimeAndAppendedLines) {
   WriteFile("list.txt", "1\n");
   EXPECT_THAT(CatchError([&] { list.ListTexts(); }, ErrorCode::kIo),
               testing::HasSubstr("has changed"));
+}
+
+TEST_F(IdListTest, AJsonListIsParsedInBlocksAndSurvivesItsEncoding) {
+  std::vector<std::string> ids;
+  ids.reserve(600'000);
+  for (int index = 0; index < 600'000; ++index)
+    ids.push_back(fmt::format("\U0001F3B5{}{}", index, index % 7 == 0 ? "\"\\\n," : "]"));
+  const IdList list = IdList::Open(WriteFile("a.ids.json", "\uFEFF" + Json(ids).dump(1)), {});
+  EXPECT_TRUE(list.content.empty());
+  std::vector<Buffer> blobs;
+  list.Encode([&](Buffer blob) { blobs.push_back(std::move(blob)); });
+  EXPECT_EQ(blobs.size(), 3);
+  EXPECT_TRUE(list.ListTexts() == ids);
+  EXPECT_TRUE(IdList::Decode(3, [&](size_t index) { return blobs[index]; }).ListTexts() == ids);
+}
+
+TEST_F(IdListTest, AMalformedJsonListIsRefused) {
+  for (const char* text : {"", "[", R"(["a")", R"(["a",])", R"(["a" "b"])", R"([,"a"])", "[1]",
+                           R"([["a"]])", "[][]", R"(["\x"])", "[\"\n\"]", R"(["a\"])"}) {
+    EXPECT_THAT(CatchError([&] { IdList::Open(WriteFile("a.ids.json", text), {}).ListTexts(); }),
+                testing::HasSubstr("is not a JSON array of strings"))
+        << text;
+  }
+  EXPECT_TRUE(IdList::Open(WriteFile("a.ids.json", " [ ]\n"), {}).ListTexts().empty());
 }
 
 }  // namespace
