@@ -7,6 +7,7 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdlib>
 #include <memory>
@@ -18,6 +19,8 @@
 
 namespace dsgd {
 namespace {
+
+constexpr uint64_t kMinReservedBytes = uint64_t{1} << 30;
 
 // It lasts as long as any of its buffers. One descriptor reports the write errors of them all.
 class SpillFile {
@@ -74,10 +77,14 @@ SpillSpace& GetSpillSpace() {
   return *space;
 }
 
-bool HasRoomOnDisk(const std::filesystem::path& directory, size_t size) {
+// The job's shards need at most about the memory limit, which is the default of max_bytes.
+bool HasRoomOnDisk(const SpillSpace& space, size_t size) {
   struct statfs status = {};
-  return statfs(directory.c_str(), &status) == 0 &&
-         status.f_bavail >= size / status.f_bsize + status.f_blocks / 10;
+  if (statfs(space.directory.c_str(), &status) != 0) return false;
+  const auto block_bytes = static_cast<uint64_t>(status.f_bsize);
+  const uint64_t reserved_bytes =
+      std::min(status.f_blocks * block_bytes / 10, std::max(space.max_bytes, kMinReservedBytes));
+  return status.f_bavail * block_bytes >= size + reserved_bytes;
 }
 
 std::shared_ptr<SpillFile> OpenSpillFile(SpillSpace& space) {
@@ -101,7 +108,7 @@ bool HasSpillSpace() { return GetSpillSpace().max_bytes > 0; }
 Buffer TryAllocateSpilledBuffer(size_t size) {
   SpillSpace& space = GetSpillSpace();
   const uint64_t used_bytes = space.used_bytes.fetch_add(size);
-  if (used_bytes + size > space.max_bytes || !HasRoomOnDisk(space.directory, size)) {
+  if (used_bytes + size > space.max_bytes || !HasRoomOnDisk(space, size)) {
     space.used_bytes -= size;
     return {};
   }

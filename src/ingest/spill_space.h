@@ -17,8 +17,8 @@ void SetSpillSpace(std::filesystem::path directory, uint64_t max_bytes);
 
 // These are thread-safe.
 bool HasSpillSpace();
-// Returns an empty buffer if `size` exceeds the remaining budget, if less than a tenth of the file
-// system would stay free, or if the file system fails.
+// Returns an empty buffer if `size` exceeds the remaining budget, if the file system fails, or if
+// its free space would fall below both a tenth of it and the larger of `max_bytes` and 1 GiB.
 Buffer TryAllocateSpilledBuffer(size_t size);
 // Throws kCorruption if the disk has failed to write a spilled page since the last call. The kernel
 // may drop such a page, which then reads as zeros, so no result may be used before this call.

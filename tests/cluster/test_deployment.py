@@ -20,15 +20,22 @@ from support.local_cluster import (
 )
 from support.s3_server import run_proxy, s3_server  # noqa: F401
 
+_port_holders = []
+
 
 def run_init(directory, *arguments, **options):
     return run_dsgd_json("cluster", "init", "--directory", directory, *arguments, **options)
 
 
 def choose_base_port(directory):
-    """Returns the first of enough free ports for one meta node and one worker."""
-    options = ["--directory", directory, "--meta-nodes", 1, "--workers", 1, "--configure-only"]
-    return run_dsgd_json("cluster", "start", *options)["nodes"][0]["address"].split(":")[1]
+    """Returns the first of enough ports for one meta node and one worker.
+
+    They stay reserved while this process runs.
+    """
+    cluster = LocalCluster(directory, 1, "--meta-nodes", 1)
+    cluster.configure()
+    _port_holders.append(cluster)
+    return cluster.read_config("meta-0")["address"].split(":")[1]
 
 
 def get_unit_command(bundle_directory, config_directory):

@@ -164,10 +164,11 @@ def test_workers_die_around_the_commit(start_scenario, sync_gate, state):
 def test_all_replicas_of_a_segment_pause(start_scenario, sync_gate, state):
     scenario = start_scenario()
     cluster = scenario.cluster
-    victims = cluster.list_workers()[:3]
     job_id = scenario.submit_behind_another_job(describe_job())
     with scenario.hold_state(job_id, state, sync_gate):
-        scenario.wait_for_status(job_id, lambda status: status["epochs_committed"] > 0)
+        # On a loaded machine a worker may have been replaced, so the status names the replicas.
+        status = scenario.wait_for_status(job_id, lambda status: status["epochs_committed"] > 0)
+        victims = [worker["name"] for worker in status["workers"] if 2 in worker["segments"]]
         cluster.pause(*victims)
     status = scenario.wait_for_status(job_id, lambda status: "waiting_reason" in status)
     assert any(name in status["waiting_reason"] for name in victims)

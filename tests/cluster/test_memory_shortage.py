@@ -20,7 +20,9 @@ def test_ingest_spills_to_the_data_directory(start_cluster, tmp_path, monkeypatc
     expected_digest = run_job(cluster, job)["digest"]
     set_memory_limit(cluster, 1)
     limit_mib = get_required_mebibytes(run_job(cluster, job)) * 6 // 10
-    set_memory_limit(cluster, limit_mib)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", build_preload_library("large_disk", tmp_path))
+        set_memory_limit(cluster, limit_mib)
     with ThreadPoolExecutor() as pool:
         status = pool.submit(run_job, cluster, job)
         while not status.done():

@@ -6,6 +6,7 @@
 #include "blob/blob_names.h"
 #include "coordinator/run/run_state.h"
 #include "simulation/script.h"
+#include "support/memory_input_source.h"
 
 namespace dsgd {
 namespace {
@@ -15,6 +16,14 @@ using proto::run::RunState;
 
 void CreateComparedJobs(Scenario& scenario) {
   JobRequest& request = scenario.jobs.front().request;
+  // The input that a seed draws may have no usable validation row, which the gate refuses.
+  std::vector<TestRating> ratings(2000);
+  for (uint64_t index = 0; index < ratings.size(); ++index) {
+    ratings[index] = {std::to_string(index % 97), std::to_string(MixBits(index) % 200),
+                      static_cast<float>(1 + index % 5)};
+  }
+  scenario.inputs[request.input.inputs.front()] =
+      std::make_shared<MemoryInputSource>(std::move(ratings));
   request.options.epochs = 2;
   request.options.validation_fraction = 0.3;
   request.input.validation_inputs.clear();

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/proto.h"
+#include "coordinator/run/placement_policy.h"
 #include "coordinator/run/run_state.h"
 #include "simulation/parallel_simulations.h"
 #include "simulation/script.h"
@@ -140,6 +141,27 @@ TEST(RepairCost, TheCommitDoesNotWaitForAJoinAndItsVersionHasThreeCopies) {
         EXPECT_EQ(status.at("attempt"), 1);
         for (const Digest& shard : script.history.ListLiveShards())
           EXPECT_GE(script.cluster.CountDurableCopies(shard), 3);
+      },
+      TrainPlays);
+}
+
+TEST(RepairCost, AWorkerThatReturnsAfterItsRepairStartsNoJoin) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForEpoch(2);
+        HoldMessages(script, [](const auto& message) {
+          return message.has_column_reply() || message.has_visits();
+        });
+        const std::string name = script.ListMembers(4).front();
+        script.faults.PauseFor(name, 30s);
+        script.RunFor(29s);
+        ASSERT_EQ(script.GetStatus().at("replicas"), 3);
+        const Placement repaired = script.history.state.placement();
+        ASSERT_THAT(script.ListMembers(4), testing::Not(testing::Contains(name)));
+        script.RunFor(30s);
+        EXPECT_TRUE(HasSameMembers(script.history.state.placement(), repaired));
+        script.cluster.links.is_packet_held = {};
+        EXPECT_EQ(script.WaitForJob().at("attempt"), 1);
       },
       TrainPlays);
 }

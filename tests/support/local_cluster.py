@@ -85,6 +85,8 @@ class LocalCluster:
 
     def __enter__(self):
         try:
+            if not self.cluster_file.exists():
+                self.configure()  # The ports of a node that is down then stay reserved.
             self.start()
         except BaseException:
             self.close()
