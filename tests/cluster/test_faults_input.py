@@ -107,8 +107,10 @@ def test_a_worker_whose_read_hung_during_a_partition_is_used_again(start_cluster
     assert "is excluded: a read" not in cluster.read_log(cluster.get_leader())
 
 
-def test_one_worker_has_little_memory(start_cluster, tmp_path):
-    cluster = start_cluster(4, "--meta-nodes", 1)
-    cluster.update_config("worker-3", memory_limit_bytes=1000)
-    cluster.restart_node("worker-3")
+@pytest.mark.parametrize("small_worker_count", [1, 4])
+def test_workers_have_little_memory(start_cluster, tmp_path, small_worker_count):
+    cluster = start_cluster(3 + small_worker_count, "--meta-nodes", 1)
+    for index in range(3, 3 + small_worker_count):
+        cluster.update_config(f"worker-{index}", memory_limit_bytes=1000)
+        cluster.restart_node(f"worker-{index}")
     check_job_without(cluster, "worker-3", write_input(tmp_path / "input", "part"))
