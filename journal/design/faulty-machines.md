@@ -24,5 +24,6 @@ the simulator; the thresholds were not tuned on real outages.
 ## Limits
 
 A new leader and each job learn the faults again, which costs two more crashes. Only one worker lists the input, so the job does not notice if that worker's directory
-has some of the files. If that worker lists files that the others lack, their errors fail the job.
+has some of the files. If that worker lists files that the others lack, their errors fail the job, since they look like a change of the input
+(`KnownIssueTest.TheFirstWorkersCopyOfTheInputDecidesTheJob`). A fix needs a second listing, and a way to tell an outdated copy from a file that has just arrived. It was not tried.
 If the tasks of a host's three workers hang while its disk works, they are excluded in two rounds, which delayed a simulated job by 5 minutes.

@@ -2,7 +2,12 @@
 // bug is fixed.
 #include <gtest/gtest.h>
 
+#include <memory>
+#include <vector>
+
+#include "simulation/job_sequence_test.h"
 #include "simulation/memory_limits.h"
+#include "support/memory_input_source.h"
 
 namespace dsgd {
 namespace {
@@ -10,6 +15,45 @@ namespace {
 // journal/bugs/memory/no-memory-for-repairs.md
 TEST(KnownIssue, TheFirstJobOfAModelKeepsNoSparesForRepairs) {
   EXPECT_EQ(CountAttemptsAfterThreeFailures(FindLimitOfThreeReplicas(), /*job_index=*/0), 2);
+}
+
+// A directory with `file_count` files. It refuses to read a later one.
+class PartialInputSource final : public MemoryInputSource {
+ public:
+  explicit PartialInputSource(size_t file_count)
+      : MemoryInputSource(CreateRatings(file_count), {}, kRowsPerFile), file_count_(file_count) {}
+
+  SplitSummary ReadSplit(const InputSplit& split,
+                         const std::function<void(const RatingBatch&)>& consume) const override {
+    if (std::stoull(split.descriptor) >= file_count_ * kRowsPerFile)
+      throw Error(ErrorCode::kNotFound, "not found");
+    return MemoryInputSource::ReadSplit(split, consume);
+  }
+
+ private:
+  static constexpr size_t kRowsPerFile = 100;
+
+  static std::vector<TestRating> CreateRatings(size_t file_count) {
+    std::vector<TestRating> ratings(file_count * kRowsPerFile);
+    for (size_t index = 0; index < ratings.size(); ++index)
+      ratings[index] = {std::to_string(index % 97), std::to_string(index % 101), 3};
+    return ratings;
+  }
+
+  const size_t file_count_;
+};
+
+using KnownIssueTest = JobSequenceTest;
+
+// journal/design/faulty-machines.md
+TEST_F(KnownIssueTest, TheFirstWorkersCopyOfTheInputDecidesTheJob) {
+  scenario.inputs["/ratings"] = std::make_shared<PartialInputSource>(20);
+  StartCluster(6);
+  auto& first_input = cluster->nodes.at("worker-0").input;
+  first_input = std::make_shared<PartialInputSource>(60);
+  EXPECT_EQ(RunJob(CreateRequest("/ratings")).at("error"), "not found");
+  first_input = std::make_shared<PartialInputSource>(10);
+  EXPECT_EQ(RunJob(CreateRequest("/ratings")).at("dataset").at("rating_count"), 1000);
 }
 
 }  // namespace
