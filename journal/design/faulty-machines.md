@@ -16,7 +16,7 @@ the simulator; the thresholds were not tuned on real outages.
 | The same, if replicas need the worker | It is left out only while segments are built | The existing exception for needed workers: a cluster of three would still hang in ingest |
 | Most workers in crash loops | A slot that restarts on one worker for 10 minutes is a stall, and has a waiting reason | A lower limit on moves: a fast loop would fail the job within a minute |
 | Attempts lost in a row | From the third, a delay that doubles from 1 s to 32 s. 100 attempts then take at least 48 minutes | Waiting until no session changes: one crash loop would block the job. Not counting such attempts: a job without a deadline might never end |
-| An input error | Another worker tries. The third host fails the job, or the second if no healthy worker is left | Only errors of the listing: an outdated copy shows while a file is read. Comparing messages: two hosts can lack the same mount |
+| An input error | Another worker tries. Invalid input fails the job on the second host; a failed read on the third, or on the second if no healthy worker is left | Three hosts for invalid input too, our first version: a changed file excluded two of three workers, and the last one listed again and trained alone. Only errors of the listing: an outdated copy shows while a file is read. Comparing messages: two hosts can lack the same mount |
 | Errors on one host | They count once. The third excludes the host | Trying each of its workers: an invalid input would be read once per worker |
 | Little memory | No limit on exclusions. From the third on, all workers of that size go at once | All at the first: one failed allocation could remove 40% of a mixed fleet |
 | A stalled disk | A blocked worker with a failing disk is excluded with those of its host that have one | Only the blocked ones, our first version: their idle neighbours blocked ingest next, with a doubled timeout |

@@ -249,7 +249,7 @@ TEST_P(WorkerCountTest, AnInputThatNoWorkerAcceptsFailsTheJobAtOnce) {
   StartCluster(GetParam());
   RefuseInput(GetParam());
   EXPECT_EQ(WaitForJob(SubmitJob(CreateRequest()), 2s).at("error"), "the directory is empty");
-  EXPECT_LE(refused_input->listing_count, 3);
+  EXPECT_EQ(refused_input->listing_count, 2);
 }
 
 TEST_F(FaultyMachineTest, ADeadWorkerDoesNotDelayAnErrorThatTwoOthersReport) {

@@ -8,6 +8,6 @@
 
 **Fix.** [Such a worker is left out](../../design/faulty-machines.md), and errors count per host.
 
-**Cost.** An invalid file is read by up to three workers, or seven on shared hosts, before the job fails. With one live worker beside a dead one, that failure takes 5 minutes.
+**Cost.** An invalid file is read by two workers, or up to four on shared hosts, before the job fails. With one live worker beside a dead one, that failure takes 5 minutes.
 
 **Tests.** `AJobContinuesWithoutAWorkerWhoseMountPointIsEmpty` and the three tests after it, in `tests/simulation/faulty_machine_test.cc`.

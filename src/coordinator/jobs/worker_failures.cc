@@ -22,8 +22,11 @@ bool WorkerFailures::RecordReport(const RunState& state, const NodeRecord& node,
   } else if (report.has_input_failure() && HasPlacedSegments(state) && !HasTrained(state)) {
     // Another slot has finished, so the input has changed since. The next attempt lists it again.
     attempt_end_ = {report.input_failure()};
-  } else if (report.has_input_failure() || report.has_local_failure()) {
-    RecordError(node, report.has_input_failure() ? report.input_failure() : report.local_failure());
+  } else if (report.has_input_failure()) {
+    RecordInputError(node, report.input_failure());
+    return true;
+  } else if (report.has_local_failure()) {
+    RecordError(node, report.local_failure());
     return true;
   }
   if (!report.has_memory_failure()) return false;
@@ -79,6 +82,16 @@ void WorkerFailures::RecordError(const NodeRecord& node, const std::string& reas
                              monitor_.CountExpectedWorkers() == 0 ||
                              (failed_counts.size() > 1 && monitor_.ListHealthyRecords().empty());
   if (is_widespread && !job_failure_) job_failure_ = {reason};
+}
+
+// A second host confirms it. After further exclusions the attempt could end, and the next one would
+// list a changed input again and train it without the healthy workers that have noticed the change.
+void WorkerFailures::RecordInputError(const NodeRecord& node, const std::string& reason) {
+  RecordError(node, reason);
+  if (first_input_reporter_.empty()) first_input_reporter_ = node.identity.name;
+  const std::map<std::string, uint32_t> hosts = monitor_.MapWorkersToHosts();
+  if (hosts.at(first_input_reporter_) != hosts.at(node.identity.name) && !job_failure_)
+    job_failure_ = {reason};
 }
 
 // The remaining workers decide whether the job fits. Once several have failed, the others of their

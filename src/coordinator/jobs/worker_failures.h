@@ -30,6 +30,7 @@ class WorkerFailures {
 
  private:
   void RecordError(const NodeRecord& node, const std::string& reason);
+  void RecordInputError(const NodeRecord& node, const std::string& reason);
   void RecordMemoryShortage(const RunState& state, const std::string& reason);
   void ExcludeSmallWorker(const RunState& state, const NodeRecord& node, const std::string& reason);
   void ExcludeWorker(const NodeRecord& node, const std::string& reason);
@@ -40,6 +41,7 @@ class WorkerFailures {
   std::optional<AttemptEnd> attempt_end_;
   std::set<std::string> failed_names_;  // Of the workers that have reported an error.
   size_t small_worker_count_ = 0;       // Excluded for their memory limits.
+  std::string first_input_reporter_;    // The first that has found the input invalid.
   std::string last_exclusion_;
 };
 
