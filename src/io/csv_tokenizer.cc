@@ -37,7 +37,8 @@ bool CsvRow::IsBlank() const {
 
 CsvTokenizer::CsvTokenizer(std::string separator, Quoting quoting)
     : separator_(std::move(separator)), quoting_(quoting) {
-  classes_[' '] = classes_['\t'] = kPadding;
+  // Windows' `copy a+b` appends Ctrl-Z, which would otherwise become a part of the last id.
+  classes_[' '] = classes_['\t'] = classes_['\x1A'] = kPadding;
   if (quoting_ == Quoting::kBackslash) classes_['\\'] = kBackslash;
   classes_[static_cast<unsigned char>(separator_[0])] = kOrdinary;  // A separator is no padding.
   classes_['\n'] = classes_['\r'] = kTerminator;

@@ -116,7 +116,7 @@ def test_csv_gives_the_same_table(directory, tmp_path, options):
         ("group,item_id\nna,1\n", 1, 'none of its groups, such as "na", is one of the users\''),
         ("group,item_id\nUS,1\nrare,1\n", 0, 'the group "US", which is none of the users\''),
         ("group,item_id\nna,1\nrare,1\n", 1, 'the group "na", but no row for the users\' group'),
-        ("item_id,group\n1,rare\n1,NA\x1a", 1, "but no row for the users' group"),
+        ("item_id,group\n1,rare\n1,NA\x04", 1, "but no row for the users' group"),
         ("group,item_id\n7.0,1\nrare,1\n", 1, 'the group "7.0", but no row for the users\' group'),
         ("group,item_id\nrare,1\nrare,track-1\n", 1, "row 3: the id is not an integer"),
         ("group,item_id\nrare,1\n,2\n", 1, "row 3: the group is empty"),

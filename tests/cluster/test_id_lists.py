@@ -55,8 +55,9 @@ def list_commands(directory, path):
         ("ids", "auth0|17\nEarth, Wind & Fire\nauth0|18\n", {"auth0|17", "Earth, Wind & Fire"}),
         ("a.ids.json", json.dumps(["4.0", '"Heroes"', "Help "]), {"4.0", '"Heroes"', "Help "}),
         ("ids", '"Open\n', {'"Open'}),
+        ("ids", "id-1\x1a", {"id-1"}),
     ],
-    ids=["fields", "separators", "json", "open-quote"],
+    ids=["fields", "separators", "json", "open-quote", "ctrl-z"],
 )
 def test_an_entry_excludes_one_id(directory, cluster, tmp_path, name, content, expected_ids):
     (tmp_path / name).write_bytes(content.encode())
@@ -83,7 +84,7 @@ MISREAD_LINES = {
     "zero-column": (b"3,0", 'may mean the id "3"'),
     "bar": (b"id-1|2027-01-30", 'may mean the id "id-1"'),
     "space": (b"id-1 2027-01-30", 'may mean the id "id-1"'),
-    "end-of-file-character": (b"id-1\x1a", 'may mean the id "id-1"'),
+    "control-character": (b"id-1\x04", 'may mean the id "id-1"'),
     "direction-mark": ("\u200eid-1".encode(), 'may mean the id "id-1"'),
     "no-break-space": ("id-1\u00a0".encode(), 'may mean the id "id-1"'),
     "backslash": (rb'"dj \"shadow\""', 'may mean the id "dj '),

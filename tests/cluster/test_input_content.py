@@ -679,6 +679,14 @@ SAMPLE_CASES = {
     "text ids above a header": Case(
         "guest-1,1000,2\n" + PLAYS, PLAYS, cause="data or a title", remedy="--header"
     ),
+    **{
+        f"Ctrl-Z {position}": Case(content, TEXT_PAIRS)
+        for position, content in {
+            "after the last id": TEXT_PAIRS.rstrip() + "\x1a",
+            "after the last line": TEXT_PAIRS + "\x1a",
+            "after a quote": format_csv('u{user},"i{item}"', "user_id,item_id").rstrip() + "\x1a",
+        }.items()
+    },
     "no-break space after an id": Case(
         TEXT_PAIRS + "u100\u00a0,i1000\n",
         TEXT_PAIRS + '"u100\u00a0",i1000\n',
