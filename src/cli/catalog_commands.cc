@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "base/timestamp.h"
 #include "cli/api_command.h"
+#include "io/mount_check.h"
 #include "net/private_file.h"
 #include "storage/disk.h"
 
@@ -81,6 +82,7 @@ std::string ReadBackupCatalogId(const std::string& path) {
 }
 
 void BackUpCatalog(const std::string& path, ApiClient& client, const Output& output) {
+  RequireMountedFileSystem(std::filesystem::absolute(path));
   const Json backup = client.Send(
       {.path = "/v1/cluster/backup", .long_poll = client.GetTimeout() * kCopyTimeoutFactor});
   const std::string catalog_id = backup.at("catalog_id");

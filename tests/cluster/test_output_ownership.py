@@ -390,20 +390,43 @@ def test_a_ranking_table_is_not_completed_from_another_directory(cluster, server
     assert "other content" in run_dsgd(*command, tmp_path / "1/train", expected_exit_code=1).stderr
 
 
-@pytest.mark.parametrize("mount_type", ["nfs4", "fuse", "gcsfuse", "virtiofs"])
+@pytest.mark.parametrize("mount_type", ["nfs4", "fuse", "gcsfuse", "virtiofs", "wekafs"])
 def test_nothing_is_published_below_a_failed_network_mount(
     start_cluster, tmp_path, monkeypatch, mount_type
 ):
     (tmp_path / "share").mkdir()
     (tmp_path / "link").symlink_to("share")
     table = f"server:/models {tmp_path}/link/ {mount_type} nofail 0 0\n"
-    (tmp_path / "fstab").write_text(f"{table}/dev/absent {tmp_path} auto nofail 0 0\n")
+    for disk in ("/dev/absent", "LABEL=absent"):
+        table += f"{disk} {tmp_path} auto nofail 0 0\n"
+    (tmp_path / "fstab").write_text(table)
     monkeypatch.setenv("LD_PRELOAD", build_preload_library("mount_table", tmp_path))
     monkeypatch.setenv("MOUNT_TABLE_FILE", str(tmp_path / "fstab"))
     cluster = start_cluster(1, "--meta-nodes=1")
     cluster.run("submit", "synthetic:ratings=2000", "--rank=2", "--epochs=1", "--model=m", "--wait")
     command = ["model", "publish", "m"]
-    result = cluster.run(*command, tmp_path / "share/m/{version}", expected_exit_code=1)
-    assert "is not mounted" in result.stderr
+    for arguments in (
+        [*command, tmp_path / "share/m/{version}"],
+        ["model", "export", "m", "--output", tmp_path / "share/export"],
+        ["train", *JOB, "--output", tmp_path / "share/train"],
+        ["cluster", "backup", tmp_path / "share/backup"],
+    ):
+        assert "is not mounted" in cluster.run(*arguments, expected_exit_code=1).stderr
     assert not any((tmp_path / "share").iterdir())
     cluster.run(*command, tmp_path / "shared/m/{version}")
+
+
+class LocalPublicationError(Exception):
+    """A publication has written to a bare mount point."""
+
+
+@pytest.mark.xfail(strict=True, raises=LocalPublicationError, reason="/etc/fstab lacks the mount")
+def test_nothing_is_published_below_a_failed_manual_mount(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--meta-nodes=1")
+    mount_point = tmp_path / "share"
+    cluster.run("submit", *JOB, "--model=m", "--wait", "--publish", mount_point / "m/{version}")
+    mount_point.rename(tmp_path / "unmounted")
+    mount_point.mkdir()
+    cluster.run("model", "publish", "m", mount_point / "m/{version}", expected_exit_code=None)
+    if paths := list(mount_point.iterdir()):
+        raise LocalPublicationError(paths)

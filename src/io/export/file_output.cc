@@ -17,6 +17,7 @@
 #include "io/location.h"
 #include "io/model_layout.h"
 #include "io/model_verification.h"
+#include "io/mount_check.h"
 #include "io/versioned_location.h"
 
 namespace dsgd {
@@ -79,6 +80,7 @@ class LocalOutput : public FileOutput {
         overwrites_(identity.overwrites),
         staging_prefix_(fmt::format(".{}.dsgd-partial-", target_.filename().string())),
         staging_(store_, target_.parent_path() / (staging_prefix_ + writer_id_)) {
+    RequireMountedFileSystem(target_);
     layout_.RequireReplaceableTarget(store_, target_);
     // Commit decides for a model with the same digest, so that a repeated export succeeds.
     if (!overwrites_ && store_.HasFile(target_ / layout_.commit_file) &&

@@ -11,7 +11,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "io/export/mount_check.h"
+#include "io/mount_check.h"
 #include "io/pinned_path.h"
 #include "io/sources/file_system.h"
 #include "io/sources/s3_http_client.h"
