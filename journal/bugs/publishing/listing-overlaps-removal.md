@@ -15,7 +15,12 @@ never takes a deleted version again. So a `model.json` that still exists proves 
 |---|---|
 | Leave a file or a link to itself at the deleted version's path | PyArrow takes `ENOTDIR` and `ELOOP` for a missing file (measured) |
 | Leave a link to a name of 300 bytes | PyArrow raises an error (measured). But the link must stay for as long as a reader may pause, and breaks every program that walks the root |
+| Only rename the version's directory | PyArrow returns 0 of 8 rows without an error (measured) |
+| Truncate the parts, and keep their names | PyArrow raises an error (measured). But the names must stay for ever, and the directory looks like a damaged version |
 | On S3, overwrite one part with text and delete it last | It needs a request per part, and still fails for a listing of several pages, which is over 1,000 parts |
+
+A reader may pause for any time between its listing and its lookups, and neither NFS nor S3 tells the writer about it. So only something that stays at every deleted path for ever could
+stop it, and then retention would no longer bound the root. On S3, a deleted key is simply absent from the next page of a listing.
 
 **Cost.** One more small read.
 
