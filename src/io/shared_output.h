@@ -57,6 +57,8 @@ class SharedOutput {
   virtual void Check() = 0;
   // Fences earlier attempts and removes what they left.
   virtual void Prepare() = 0;
+  // Throws unless this process can write to the directory that Prepare has created.
+  virtual void Probe() = 0;
   virtual void WriteStripe(uint32_t stripe, const Shard& shard) = 0;
   virtual void WriteRankingPart(uint32_t stripe, const RankingTableSchema& schema,
                                 const RankingProducer& produce_batches) = 0;

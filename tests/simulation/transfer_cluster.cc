@@ -73,7 +73,9 @@ class TransferCluster::TransferWorker : public Executor {
   size_t GetThreadCount() const override { return 1; }
 
  private:
-  std::unique_ptr<SharedOutput> OpenOutput(const Publication& publication, const AllowedRoots&) {
+  std::unique_ptr<SharedOutput> OpenOutput(Publication publication, const AllowedRoots&) {
+    const auto local = owner_.local_locations.find(process_.link.GetIdentity().name);
+    if (local != owner_.local_locations.end()) publication.location = local->second;
     return IsS3Location(publication.location)
                ? OpenSharedPrefix(owner_.s3, publication)
                : OpenSharedDirectory(owner_.directories, publication);

@@ -50,6 +50,8 @@ class TransferCluster {
   SimulatedDirectoryStore directories;
   SimulatedObjectStore s3;
   std::function<void(const std::string& name)> on_operation;  // After it has taken effect.
+  // By worker: a directory that it finds at every location, as if it lacked a mount.
+  std::map<std::string, std::string> local_locations;
 
  private:
   class TaskThread;

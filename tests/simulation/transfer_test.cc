@@ -372,6 +372,40 @@ TEST_P(HungWriteTest, APublicationContinuesWithoutALiveWorkerWhoseWriteHangs) {
   EXPECT_EQ(ReadVersion("s3://bucket/model"), kVersionCount);
 }
 
+TEST_F(TransferTest, APublicationContinuesWithoutAnyOneWorkerThatLacksTheMount) {
+  std::ofstream(directory_ / "unwritable").close();  // Unlike a mode, a file stops root too.
+  for (const std::string mount_point : {"writable", "unwritable"}) {
+    for (const std::string& worker : cluster_.cluster.worker_names) {
+      SCOPED_TRACE(fmt::format("{} on {}", mount_point, worker));
+      cluster_.local_locations = {{worker, directory_ / mount_point / "model"}};
+      // The workers take turns in checking a request.
+      for (int index = 0; index < 3; ++index) {
+        const std::string location =
+            directory_ / fmt::format("{}-{}-{}", mount_point, worker, index);
+        EXPECT_EQ(RunTransfer({.model = "m", .location = location}).at("error"), nullptr);
+        EXPECT_EQ(ReadFiles(location), exports_.back());
+      }
+      EXPECT_THAT(ReadDirectory(directory_ / "writable"), testing::IsEmpty());
+    }
+  }
+}
+
+TEST_F(TransferTest, APublicationFailsUnlessAMajorityCanWriteToOneDirectory) {
+  std::ofstream(directory_ / "unwritable").close();
+  const std::vector<std::string>& workers = cluster_.cluster.worker_names;
+  for (unsigned unwritable_mask = 0; unwritable_mask < 8; ++unwritable_mask) {
+    SCOPED_TRACE(unwritable_mask);
+    for (size_t index = 0; index < workers.size(); ++index) {
+      const bool is_unwritable = (unwritable_mask >> index & 1) != 0;
+      cluster_.local_locations[workers[index]] =
+          directory_ / (is_unwritable ? "unwritable" : workers[index]) / "model";
+    }
+    EXPECT_NE(RunTransfer({.model = "m", .location = directory_ / "model"}).at("error"), nullptr);
+    for (const std::string& worker : workers)
+      EXPECT_FALSE(fs::exists(directory_ / worker / "model"));
+  }
+}
+
 TEST_F(TransferTest, ARetryKeepsALaterRepairOfANewerVersion) {
   const TransferRequest request{.model = "m",
                                 .version = 1,

@@ -8,8 +8,7 @@ altogether. In the simulator, one hung write on a live worker failed a publicati
 **Cause.** All five attempts gave tasks to the same worker, and the timeout was not retried.
 
 **Fix.** The next attempt omits a worker that reported an I/O error, or whose task was the one unfinished after 250 s without progress, as it omits an
-[isolated one](isolated-transfer-worker.md). Errors in writing to a shared directory exclude nobody: if the first worker lacks the mount, the others report
-the error, and the publication could end on that worker's own disk.
+[isolated one](isolated-transfer-worker.md). Errors in writing to a shared directory [need a majority](one-worker-without-publication-mount.md).
 
 **Cost.** A transient error leaves a transfer with one worker fewer.
 

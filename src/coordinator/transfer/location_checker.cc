@@ -17,10 +17,13 @@ void LocationChecker::CheckLocation(const std::string& location, const TransferM
   Check& check = checks_[check_id] = {
       .on_checked = std::move(on_checked),
       .packet = {task.SerializeAsString(), {Buffer::CopyFrom(model.metadata_text)}}};
-  if (!model.restrictions.empty() && workers.size() > 1)
-    check.second_worker = workers[(check_count_ + 1) % workers.size()]->identity.name;
-  membership_.Send(workers[check_count_ % workers.size()]->identity.name, Topic::kTransfers,
-                   check.packet);
+  const NodeIdentity& first = workers[check_count_ % workers.size()]->identity;
+  for (size_t offset = 1; offset < workers.size(); ++offset) {
+    const NodeIdentity& other = workers[(check_count_ + offset) % workers.size()]->identity;
+    check.second_worker = other.name;
+    if (other.GetHostId() != first.GetHostId()) break;
+  }
+  membership_.Send(first.name, Topic::kTransfers, check.packet);
   loop_.PostAfter(kCheckTimeout,
                   scope_.Bind([this, check_id] { FinishCheck(check_id, std::nullopt); }));
 }

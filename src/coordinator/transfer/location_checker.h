@@ -21,7 +21,7 @@ class LocationChecker {
 
   // Only a worker's definite answer refuses. After an error that a retry might not have, or without
   // a timely answer, the publication itself decides. `on_checked` may run before this call returns.
-  // With restrictions, a second worker confirms a refusal, since the first may lack their mount.
+  // A second worker, if possible of another host, confirms a refusal: the first may lack a mount.
   void CheckLocation(const std::string& location, const TransferModel& model,
                      RefusalCallback on_checked);
   void HandleResult(const proto::transfer::Result& result);

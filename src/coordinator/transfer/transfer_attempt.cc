@@ -162,7 +162,7 @@ void TransferAttempt::HandleNodeChange(const NodeRecord& node) {
     pending_stripes_.merge(ranking_.DiscardSplits(node.identity.name));
   std::erase_if(workers_by_stripe_, [&](const auto& assignment) {
     if (assignment.second != node.identity.name) return false;
-    pending_stripes_.insert(assignment.first);
+    if (step_ != Task::PROBE) pending_stripes_.insert(assignment.first);
     // The worker may still run the task, and only a new attempt's PREPARE makes that harmless.
     if (step_ == Task::PREPARE || step_ == Task::COMMIT) {
       outcome_ = {fmt::format("{} failed", node.identity.name), /*is_retryable=*/true,
@@ -199,18 +199,27 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
     workers_by_stripe_.erase(assignment);
     return;
   }
-  if (step_ == Task::PREPARE) resolved_location_ = result.model_directory();
+  if (step_ == Task::PREPARE) {
+    resolved_location_ = result.model_directory();
+    preparing_worker_ = node.identity.name;
+  }
   RecordWarnings(result);
-  if (!result.error().empty() && step_ == Task::READ_PAIRS) {
+  if (step_ == Task::PROBE) {
+    (result.error().empty() ? writing_workers_ : failing_workers_).insert(node.identity.name);
+    if (!result.error().empty())
+      probe_error_ = fmt::format("{}: {}", node.identity.name, GetTaskError(result));
+  } else if (!result.error().empty() && step_ == Task::READ_PAIRS) {
     pair_error_ = fmt::format("{}: {}", node.identity.name, GetTaskError(result));
     pending_stripes_.clear();
   } else if (!result.error().empty()) {
     outcome_ = {fmt::format("{}: {}", node.identity.name, GetTaskError(result)),
                 result.is_retryable()};
-    // If the worker of PREPARE lacks a shared mount, the errors are those of the other workers.
-    if (is_import_ || step_ == Task::PREPARE || step_ == Task::READ_ELIGIBILITY ||
-        IsS3Location(location_)) {
+    if (is_import_ || step_ == Task::READ_ELIGIBILITY || IsS3Location(location_)) {
       outcome_->faulty_workers = SelectExclusions({node.identity.name});
+    } else {
+      // If the worker of PREPARE lacks a shared mount, the errors are those of the other workers.
+      outcome_->has_directory_error = true;
+      if (step_ == Task::PREPARE) outcome_->faulty_workers = SelectHostExclusions(node);
     }
   } else if (step_ == Task::READ_ELIGIBILITY) {
     RecordEligibility(result);
@@ -361,6 +370,33 @@ std::set<std::string> TransferAttempt::SelectExclusions(std::set<std::string> wo
   return workers;
 }
 
+// The workers of a host share its disks, so hosts are counted unless there is only one.
+bool TransferAttempt::IsMajority(const std::set<std::string>& workers) const {
+  const std::vector<const NodeRecord*> voters = ListEligibleWorkers(membership_);
+  std::set<uint32_t> all_hosts;
+  std::set<uint32_t> hosts;
+  size_t worker_count = 0;
+  for (const NodeRecord* node : voters) {
+    all_hosts.emplace(node->identity.GetHostId());
+    if (!workers.contains(node->identity.name)) continue;
+    hosts.emplace(node->identity.GetHostId());
+    ++worker_count;
+  }
+  return all_hosts.size() > 1 ? 2 * hosts.size() > all_hosts.size()
+                              : 2 * worker_count > voters.size();
+}
+
+// Returns the workers of the host of `node` if the others are a majority, and otherwise at most it.
+std::set<std::string> TransferAttempt::SelectHostExclusions(const NodeRecord& node) const {
+  std::set<std::string> workers;
+  std::set<std::string> others;
+  for (const NodeRecord* other : ListUsableWorkers()) {
+    const bool shares_host = other->identity.GetHostId() == node.identity.GetHostId();
+    (shares_host ? workers : others).insert(other->identity.name);
+  }
+  return IsMajority(others) ? workers : SelectExclusions({node.identity.name});
+}
+
 // A live worker may hang on its storage, or may not reach its peers. Then its tasks do not end, or
 // its new blobs are never copied.
 std::set<std::string> TransferAttempt::FindStalledWorkers() {
@@ -392,7 +428,11 @@ std::set<std::string> TransferAttempt::FindStalledWorkers() {
 
 void TransferAttempt::DiscardOutput() {
   const std::vector<const NodeRecord*> workers = ListEligibleWorkers(membership_);
-  if (!is_import_ && !workers.empty()) SendTask(workers.front()->identity.name, Task::DISCARD, 0);
+  if (is_import_ || workers.empty()) return;
+  const bool is_preparer_eligible = std::ranges::any_of(
+      workers, [this](const NodeRecord* node) { return node->identity.name == preparing_worker_; });
+  SendTask(is_preparer_eligible ? preparing_worker_ : workers.front()->identity.name, Task::DISCARD,
+           0);
 }
 
 void TransferAttempt::StartStep(Task::Kind kind, size_t task_count) {
@@ -406,6 +446,8 @@ void TransferAttempt::StartNextStep() {
     deletion_suspension_ = {};
     return StartStep(Task::PREPARE, 1);
   }
+  if (step_ == Task::PREPARE && needs_majority_) return StartProbe();
+  if (step_ == Task::PROBE) return FinishProbe();
   if (step_ == Task::PREPARE) return StartStep(Task::WRITE_STRIPE, model_.shards.size());
   if (step_ == Task::WRITE_STRIPE && VersionedLocation::Parse(location_) &&
       StartPairStep(Task::WRITE_PAIRS))
@@ -442,6 +484,31 @@ void TransferAttempt::StartNextStep() {
   for (uint32_t stripe = 0; stripe < model_.shards.size(); ++stripe) {
     if (blobs_.ListHolders(model_.shards[stripe]).empty()) pending_stripes_.insert(stripe);
   }
+}
+
+void TransferAttempt::StartProbe() {
+  StartStep(Task::PROBE, 0);
+  assignment_time_ = loop_.GetTime();
+  for (uint32_t index = 0; const NodeRecord* node : ListUsableWorkers()) {
+    workers_by_stripe_[index] = node->identity.name;
+    SendTask(node->identity.name, Task::PROBE, index++);
+  }
+}
+
+// A directory that only a minority can write to may be on a local disk below a mount point.
+void TransferAttempt::FinishProbe() {
+  if (IsMajority(writing_workers_) || (failing_workers_.empty() && excluded_workers_.empty())) {
+    if (!probe_error_.empty()) warnings_.push_back("continued without " + probe_error_);
+    excluded_workers_.merge(failing_workers_);
+    return StartStep(Task::WRITE_STRIPE, model_.shards.size());
+  }
+  outcome_ = {probe_error_.empty() ? fmt::format("no majority of the workers can write to {}; "
+                                                 "every worker must mount the same directory",
+                                                 location_)
+                                   : probe_error_,
+              /*is_retryable=*/true};
+  if (IsMajority(failing_workers_)) outcome_->faulty_workers = writing_workers_;
+  DiscardOutput();
 }
 
 bool TransferAttempt::StartPairStep(Task::Kind kind) {

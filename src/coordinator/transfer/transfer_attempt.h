@@ -57,6 +57,7 @@ struct TransferOutcome {
   std::string error;  // Empty on success.
   bool is_retryable = false;
   std::set<std::string> faulty_workers;  // The next attempt should omit them.
+  bool has_directory_error = false;      // All later attempts need RequireMajority.
 };
 
 std::vector<const NodeRecord*> ListEligibleWorkers(const MembershipView& membership);
@@ -83,6 +84,10 @@ class TransferAttempt {
   // Takes that of an earlier attempt, unless its blobs are lost. The files may have changed since,
   // and an S3 prefix accepts only one content. Call it before Advance.
   void ReuseEligibility(const StoredEligibility& eligibility);
+
+  // Makes a publication probe its directory on every worker after PREPARE. It continues only if a
+  // majority can write there, and without the others. Call it before Advance.
+  void RequireMajority() { needs_majority_ = true; }
 
   // Lets an import read a directory without checksums.
   void AllowUnverified() { allows_unverified_ = true; }
@@ -137,9 +142,13 @@ class TransferAttempt {
   std::vector<const NodeRecord*> ListUsableWorkers() const;
   std::set<std::string> SelectExclusions(std::set<std::string> workers,
                                          size_t tolerated_count = 0) const;
+  bool IsMajority(const std::set<std::string>& workers) const;
+  std::set<std::string> SelectHostExclusions(const NodeRecord& node) const;
   std::set<std::string> FindStalledWorkers();
   void StartStep(Task::Kind kind, size_t task_count);
   void StartNextStep();
+  void StartProbe();
+  void FinishProbe();
   // Returns false if the step has no task.
   bool StartPairStep(Task::Kind kind);
   void SkipLostPairBlobs();
@@ -158,7 +167,12 @@ class TransferAttempt {
   bool allows_unverified_ = false;
   std::optional<std::string> restored_digest_;
   TransferModel model_;
-  const std::set<std::string> excluded_workers_;
+  std::set<std::string> excluded_workers_;
+  bool needs_majority_ = false;
+  std::string preparing_worker_;
+  std::set<std::string> writing_workers_;  // These two have passed and failed PROBE.
+  std::set<std::string> failing_workers_;
+  std::string probe_error_;
   const Duration stall_timeout_;
   RankingPlan ranking_{model_.shards, model_.known_items};
   std::vector<Digest> pair_blobs_;  // Of the tasks of WRITE_PAIRS or READ_PAIRS, by their `stripe`.

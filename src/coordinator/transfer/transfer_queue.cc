@@ -376,6 +376,7 @@ void TransferQueue::StartAttempt() {
       fmt::format("{:016}-{:010}", store_.GetTerm(), ++started_attempt_count_),
       transfer.request.location, std::move(model), excluded_workers_, stall_timeout);
   if (transfer.request.allows_unverified) attempt_->AllowUnverified();
+  if (has_directory_error_) attempt_->RequireMajority();
   if (eligibility_) attempt_->ReuseEligibility(*eligibility_);
   ConfirmAttempt();
 }
@@ -408,6 +409,7 @@ void TransferQueue::AdvanceAttempt() {
   if (!outcome) return PostponeStalledAttempt();
   Transfer& transfer = *queue_.begin()->second;
   excluded_workers_.insert(outcome->faulty_workers.begin(), outcome->faulty_workers.end());
+  has_directory_error_ |= outcome->has_directory_error;
   if (outcome->is_retryable && attempt_count_ < kMaxTransferAttempts) {
     spdlog::warn("attempt {} of the transfer {} failed: {:?}", attempt_count_, transfer.id,
                  outcome->error);
@@ -450,6 +452,7 @@ void TransferQueue::PostponeStalledAttempt() {
   attempt_count_ = 0;
   ReleaseWorkerMemory();
   excluded_workers_.clear();
+  has_directory_error_ = false;
   eligibility_.reset();
   if (queue_.size() > 1) MoveToEndOfQueue(transfer);
 }
@@ -551,6 +554,7 @@ void TransferQueue::FinishTransfer(Transfer& transfer, const std::string& error)
   attempt_count_ = pending_confirmation_count_ = 0;
   ReleaseWorkerMemory();
   excluded_workers_.clear();
+  has_directory_error_ = false;
   eligibility_.reset();
   attempt_.reset();
   queue_.erase(transfer.sequence);

@@ -142,6 +142,7 @@ class TransferQueue {
   std::unique_ptr<TransferAttempt> attempt_;      // That of the first transfer of the queue.
   uint32_t attempt_count_ = 0;                    // Of that transfer, in this term.
   std::set<std::string> excluded_workers_;        // They have stalled or failed in those attempts.
+  bool has_directory_error_ = false;              // In one of those attempts.
   std::optional<StoredEligibility> eligibility_;  // Of the last of those attempts that has one.
   uint64_t started_attempt_count_ = 0;            // Of all transfers, in this term.
   uint32_t pending_confirmation_count_ = 0;

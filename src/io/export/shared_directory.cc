@@ -53,6 +53,8 @@ class SharedDirectory : public SharedFileOutput {
     }
   }
 
+  void Probe() override { WriteAndRename(staging_.GetPath() / "probe", MakeTextWriter("")); }
+
   void WritePairBlob(const Digest& digest, const Buffer& content) override {
     WriteAndRename((staging_.GetPath() / kStagedPairPrefix) += digest.ToHex(),
                    MakeBufferWriter(content));

@@ -55,6 +55,8 @@ class SharedPrefix : public SharedFileOutput {
   }
 
   // The name determines the content, so a delayed write repeats the same bytes.
+  void Probe() override { store_.RequireWritable(target_); }
+
   void WritePairBlob(const Digest& digest, const Buffer& content) override {
     store_.WriteFile(GetPairDirectory(target_) + "/" + digest.ToHex(), MakeBufferWriter(content));
   }

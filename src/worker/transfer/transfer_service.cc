@@ -22,12 +22,15 @@ using proto::transfer::Task;
 
 constexpr Duration kProgressReportInterval = std::chrono::seconds(10);
 
-// A restriction that is not found may be on a mount that only this worker lacks.
+// A restriction that is not found, or a directory that is not writable, may be on a mount that only
+// this worker lacks.
 bool IsRetryable(const Error& error, const Task& task) {
   const ErrorCode code = error.GetCode();
   return code == ErrorCode::kIo || code == ErrorCode::kUnavailable ||
          code == ErrorCode::kResourceExhausted ||
-         (code == ErrorCode::kNotFound && task.kind() == Task::READ_ELIGIBILITY);
+         (code == ErrorCode::kNotFound && task.kind() == Task::READ_ELIGIBILITY) ||
+         (code == ErrorCode::kPermissionDenied && task.kind() == Task::PREPARE &&
+          !IsS3Location(task.location()));
 }
 
 std::unique_ptr<FactorSource> OpenImportSource(const std::string& location,
@@ -302,6 +305,7 @@ void TransferService::RunOperation(Operation& operation,
                            roots_);
   if (task.kind() == Task::CHECK) output->Check();
   if (task.kind() == Task::PREPARE) output->Prepare();
+  if (task.kind() == Task::PROBE) output->Probe();
   if (task.kind() == Task::WRITE_STRIPE) {
     output->WriteStripe(task.stripe(), Shard::Decode(operation.shard));
   }
