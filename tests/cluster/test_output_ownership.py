@@ -409,7 +409,7 @@ def test_nothing_is_published_below_a_failed_network_mount(
         [*command, tmp_path / "share/m/{version}"],
         ["model", "export", "m", "--output", tmp_path / "share/export"],
         ["train", *JOB, "--output", tmp_path / "share/train"],
-        ["cluster", "backup", tmp_path / "share/backup"],
+        ["cluster", "backup", "--output", tmp_path / "share/backup"],
     ):
         assert "is not mounted" in cluster.run(*arguments, expected_exit_code=1).stderr
     assert not any((tmp_path / "share").iterdir())
