@@ -78,6 +78,18 @@ The deferral [broke P4](../bugs/training/deferred-repair-loses-epochs.md), so it
 **What still waits** is the end of the next item epoch, or of a pass in the ring. A new replica computes no faster than the others, so it can only gain on them while they wait or run visits without it.
 A join that starts in a user epoch costs J minus one item epoch, one that starts in an item epoch less by the rest of that, and one in the last epoch nothing but the commit's copies. In the ring it costs up to J.
 
+**The aim of 20% is missed.** Each row is one run of a night with faults, over a clean one. All had the clean night's digest.
+
+| Night | Deferred | At once; item epochs wait, and a returning worker gets its replicas back | All rules |
+|---|---|---|---|
+| `bench/faulty_night.py --spares 0 --job-options "--epochs 5" kill@pass-1,kill@pass-3,pause@pass-2`, at a load average of 100 to 200 | 1.36 | 2.22 | 2.21 |
+| 47M users on 8 machines: a restart in ingest, a crash and a pause | | 1.70 | |
+| 750M users on 128 machines, with three faults | | 2.17 | |
+
+On 128 machines, the returning worker's joins made an item epoch of 19 s last 56, and 34 s of that followed the last repair. The rules for item epochs and returning workers are for such waits, and the simulator's tests show them working, but they gained nothing in the local model.
+There one repair takes about as long as all training, and the two item epochs that overlapped repairs took 14.3 and 7.6 s instead of 1.5. Whether they waited for joiners or for links that the copies had saturated was not measured.
+Copies yield to training only between the same two workers. A segment with one replica is not served before the others.
+
 | Option | Why not |
 |---|---|
 | No barrier waits, and the input of several epochs is retained | At the target the joiner would catch up only after the night, so the failure would again count until the commit |

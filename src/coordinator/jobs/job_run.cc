@@ -119,7 +119,7 @@ class JobRun::State {
     // Attempts to repair count as the workers' progress.
     if (GetPhase(state_) == RunPhase::kTraining && IsRebuildingReplicas() &&
         GetTime() - attempt_->passes.GetAdvanceTime() > kMinStallTime) {
-      return {JobWait::kFault, "training makes no progress while segments lack replicas"};
+      return {JobWait::kFault, "training makes no progress while replicas are being built"};
     }
     if (attempt_->controller.IsIngesting()) {
       std::string reason = attempt_->repeated_slots.GetWaitingReason(state_.placement(), monitor_);
