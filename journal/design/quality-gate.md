@@ -199,3 +199,15 @@ Every older window was refused. So was every identical rerun of a job that train
 **The goal of no harmful commit is not met.** In 15 of the 20 nights, from three chains, 20% of the items were renamed for a week, and NDCG fell by up to 97%, presumably because the trend favors the new ids. The known pairs fell by under 20%,
 and once a night has committed, the version knows the wrong ids. The limit of `unknown_rows` was 0.15 in the first row, which refused a hit on a quiet day. `unknown_rows` now
 [also counts vanished items](../bugs/gate/few-renamed-items.md), which leaves such renamings open only in small markets. Both refused repairs were of damage that had lasted 7 days. Also open: after a hit of over a week, ordinary nights fail `metric_drop` until one is promoted.
+
+### After the turnover of the items
+
+[That change](../bugs/gate/few-renamed-items.md#the-turnover-of-the-items) and [the allowances for hits](../bugs/gate/hits-refuse-nights.md) were tuned on seeds 0 to 10 with 8,000 users. Nothing was tuned on this row:
+
+| Seeds | Healthy nights refused | Nights after a repair refused | Damaged nights refused | Committed with a loss over 20% |
+|---|---|---|---|---|
+| 900 to 911 | 1 of 170 | **3 of 29** | 59 of 98 | 0; the largest loss was 12% |
+
+These chains renamed 20% of the items only once, for four nights, which were refused. The healthy night failed `regression`, at its threshold.
+The three repairs failed `unknown_rows` in small markets, 11 to 19 days after a hit, whose tracks had presumably vanished. So after skipped days, 13 items may now vanish if none has arrived. That came after this row. With it, a rerun of those three chains refused no healthy or repaired night, and the same number of damaged ones, 17.
+With the tuning seeds, `lost_pairs` also refused three repairs of damage that had been committed for 6 or 7 nights, as before.

@@ -14,6 +14,7 @@ namespace {
 constexpr double kMaxReplacedShare = 0.05;
 // The share of the popular items that vanish by chance, unless the history has one.
 constexpr double kDefaultVanishedShare = 0.05;
+constexpr double kAlbumItemCount = 13;
 
 }  // namespace
 
@@ -66,10 +67,15 @@ Excess TurnoverChecker::MeasureArrivals(const Slice& slice) const {
 std::optional<GateCheck> TurnoverChecker::FindReplacedItems(const Slice& slice,
                                                             const Excess& arrived,
                                                             const std::string& name) const {
-  const Excess vanished =
+  Excess vanished =
       ComputeExcess(slice, slice.job.vanished_item_share,
                     slice.baseline.vanished_item_share.value_or(kDefaultVanishedShare),
                     slice.counts.items.popular_count);
+  // The tracks of a past hit are a large share of a small market's popular items.
+  if (arrived.is_negligible) {
+    const auto item_count = static_cast<double>(slice.counts.items.popular_count + 1);
+    vanished.threshold = std::max(vanished.threshold, kAlbumItemCount / item_count);
+  }
   const bool have_arrived =
       arrived.IsSignificant() && (!vanished.is_negligible || holdout_ratio_ > 1);
   if (!have_arrived && (!vanished.IsSignificant() || (arrived.is_negligible && !has_skipped_days_)))

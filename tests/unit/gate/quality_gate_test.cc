@@ -183,6 +183,18 @@ TEST_F(QualityGateTest, VanishedItemsFailWithoutARecordOfTheUsualTurnover) {
   EXPECT_EQ(get_outcome(140), kFailed);
 }
 
+TEST_F(QualityGateTest, AfterSkippedDaysOnlyOneAlbumMayVanish) {
+  gate.options.validation_fraction = 0;
+  gate.window.validation_after = 5 * kMicrosecondsPerDay;
+  dataset.held_out = {9000, 100, 8000, 0, {300, 3, 9, 50, 0}};
+  gate.history = {VersionRecord::Create(gate.options, gate.window, dataset, CreateProgress(0.1))};
+  gate.history[0].last_day = 0;
+  dataset.held_out.items.vanished_count = 10;
+  EXPECT_EQ(FindCheck(RunChecks(0.1, 0.1), "unknown_rows").outcome, kPassed);
+  dataset.held_out.items.vanished_count = 20;
+  EXPECT_EQ(FindCheck(RunChecks(0.1, 0.1), "unknown_rows").outcome, kFailed);
+}
+
 TEST(GateHistoryTest, HasOneRecordPerDayAndABoundedSize) {
   VersionRecord record;
   for (size_t group = 0; group < kMaxGroupCount; ++group) {
