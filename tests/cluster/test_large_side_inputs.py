@@ -106,10 +106,20 @@ def test_a_long_list_of_excluded_users_is_not_held_as_text(
     assert (status["state"], status["rating_count"]) == ("committed", 3)
 
 
-def test_a_listing_that_exceeds_the_limit_is_refused_with_its_amount(start_cluster, tmp_path):
-    directory = tmp_path.joinpath(*["d" * 200] * 15)
+def write_files_with_long_paths(parent, file_count):
+    directory = parent.joinpath(*["d" * 200] * 15)
     directory.mkdir(parents=True)
-    for index in range(12_000):
+    for index in range(file_count):
         (directory / f"{index}.csv").write_text(f"user_id,item_id\n{index % 90},{index % 70}\n")
+    return directory
+
+
+def test_a_listing_that_exceeds_the_limit_is_refused_with_its_amount(start_cluster, tmp_path):
     cluster = start_cluster(3, "--meta-nodes=1", "--threads=1")
-    check_first_named_amount(cluster, [directory, *OPTIONS])
+    check_first_named_amount(cluster, [write_files_with_long_paths(tmp_path, 12_000), *OPTIONS])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="file names precede the check")
+def test_the_names_of_a_refused_listing_stay_within_the_limit(start_cluster, tmp_path):
+    directory = write_files_with_long_paths(tmp_path, 60_000)
+    check_job_within_limit(start_cluster, directory, "--objective=plays", limit_mib=256)
