@@ -76,10 +76,10 @@ class FaultScenario:
             assert operation.exit_code == 3, operation
         return operation.reply["job_id"]
 
-    def submit_behind_another_job(self, job):
+    def submit_behind_another_job(self, job, *options):
         """As `submit`, but the job stays queued until the caller has had time to watch it."""
         self.submit(describe_job(60))
-        return self.submit(job)
+        return self.submit(job, *options)
 
     def start_training(self, job=None, *options):
         """Submits a job and returns its id once it has trained a few passes."""
