@@ -7,14 +7,36 @@
 
 #include "simulation/job_sequence_test.h"
 #include "simulation/memory_limits.h"
+#include "simulation/script.h"
 #include "support/memory_input_source.h"
 
 namespace dsgd {
 namespace {
 
+using namespace std::chrono_literals;
+
 // journal/bugs/memory/no-memory-for-repairs.md
 TEST(KnownIssue, TheFirstJobOfAModelKeepsNoSparesForRepairs) {
   EXPECT_EQ(CountAttemptsAfterThreeFailures(FindLimitOfThreeReplicas(), /*job_index=*/0), 2);
+}
+
+// journal/bugs/training/unexplained-stalls-and-flaky-tests.md
+// The links between all workers deliver nothing for 4 s, as in TCP's retransmission backoff, while
+// heartbeats arrive. No worker is faulty, so none should lose a replica.
+TEST(KnownIssue, CongestionExcludesHealthyWorkers) {
+  ExpectScriptToPass(
+      [](Script& script) {
+        script.WaitForEpoch(2);
+        const std::vector<std::string>& workers = script.cluster.worker_names;
+        ASSERT_EQ(script.ListFewestReplicas().size(), 3);
+        for (const std::string& worker : workers) script.faults.CutOffFor({worker}, workers, 4s);
+        script.RunFor(4s);
+        EXPECT_LT(script.ListFewestReplicas().size(), 3);
+      },
+      [](Scenario& scenario) {
+        scenario.jobs.front().request.options.objective = Objective::kRatings;
+        scenario.jobs.front().request.options.epochs = 40;
+      });
 }
 
 // A directory with `file_count` files. It refuses to read a later one.

@@ -15,6 +15,8 @@ Ten workers in network namespaces trained 40,000 users and 60,000 items of rank 
 In the last run, each exclusion started further copies on the saturated links, and the leader logged nothing for up to 10 s while it waited for them. No work was repeated in a second attempt, and the two full runs ended without help.
 The likely cause of the exclusions is TCP's backoff after repeated losses: a connection that acknowledges nothing for seconds looks like a broken link. That was not traced. The detector is unchanged, since such a link does stall the job.
 
+The bug is open. `KnownIssue.CongestionExcludesHealthyWorkers` simulates that likely cause: if the links between six workers deliver nothing for 4 s while heartbeats arrive, a worker loses its replicas in each of 100 seeds. It models neither the bandwidth nor the 84 s.
+
 ## A recovery of 123 s: not reproduced
 
 The original runs sent all traffic through one Python thread, which was seen to starve. Without that proxy, 15 nodes in network namespaces were killed and started six times. Each recovery took 2.0 to 2.2 s, with no resignation.
