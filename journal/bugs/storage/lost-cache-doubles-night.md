@@ -53,3 +53,16 @@ On [64 machines](../../measurements/where-the-time-goes.md) a night with a lost 
 
 **Tests.** `SnapshotStoreTest.ACopyTakesTheSpaceOfItsDatasetsSegments`, `SnapshotStoreTest.IsNeitherLoadedNorDeletedAtTheMemoryLimit`, `EarlyBlocks.AreAlsoSentAfterAWorkerHasRestartedDuringIngest`,
 `CachedNightTest.ASlotThatLacksMemoryBesideALaterSlotCostsNoCachedDay`, `CachedNightTest.AStandbyOfTheSlotsSegmentHasTheCopy`, `CachedNightTest.SeveralPartsOfACopyAreUnderWayAtOnce` and `AttemptControllerTest.ALostSlotDoesNotWaitAgainForAWorkerThatWasSilent`.
+
+## On 128 machines
+
+With 750M users, two versions on the disks left 1% too little room for the copies. After the older one's deletion they took 48 s. A worker was then killed for good after the read, and a spare took its slot after 6 s.
+No day was read again, but the spare received the 4.7 GB from one host at 80 MB/s, for 64 s. Ingest took 131 s instead of 49, so **the aim of 20% is missed**.
+
+The sender was also retired as slow, since its tasks waited for that link. Ingest no longer looks for slow workers once a slot has moved (`StragglerDetectorTest.TheRecoveryOfASlotIsNoSlowness`). Training still does.
+
+| Option, not built | Calculated effect | Obstacle |
+|---|---|---|
+| The copy's holder runs the slot even if there is a spare | About 10 s to load it, and 15 s for its doubled rounds | Two slots have reached 27.3 GB, about the limit. At the limit the attempt starts again, and its segment must still reach the spare |
+| The snapshot travels through four workers | 16 s at 300 MB/s | Bundles need routes, and a relay's failure a recovery |
+| Four holders keep a quarter each | The same, and faster copies | The plan's sources must be divided, and any of five disks then costs a part |

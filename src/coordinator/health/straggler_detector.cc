@@ -68,8 +68,11 @@ void StragglerDetector::RestartWindows(bool is_training) {
 
 std::vector<Straggler> StragglerDetector::DetectStragglers(const Input& input) {
   const bool is_training = input.estimate.ingest_seconds.has_value();
-  // A repair loads the processors and the links of a few workers, but only for a while.
-  if (window_.IsTraining() != is_training || (is_training && IsUnderRepair(input.placement))) {
+  // A repair loads the processors and the links of a few workers, but only for a while. So does a
+  // slot that has moved, whose worker repeats its rounds and may receive a whole snapshot.
+  const bool is_recovering =
+      is_training ? IsUnderRepair(input.placement) : !input.placement.slot_moves().empty();
+  if (window_.IsTraining() != is_training || is_recovering) {
     RestartWindows(is_training);
   }
   if (new_status_count_ < input.nodes.size()) return {};

@@ -290,6 +290,15 @@ TEST_F(StragglerDetectorTest, IngestToleratesUnevenWorkButNotALowCpuShare) {
   EXPECT_THAT(FindStragglers(), ElementsAre(kSlowNode));
 }
 
+TEST_F(StragglerDetectorTest, TheRecoveryOfASlotIsNoSlowness) {
+  estimate_.ingest_seconds.reset();
+  placement_.add_slot_moves();
+  workers_[kSlowNode] = {.utilization = 1, .cpu_share = 0.2, .link_busy_fraction = 1};
+  EXPECT_THAT(FindStragglers(), IsEmpty());
+  estimate_.ingest_seconds = 1;
+  EXPECT_THAT(FindStragglers(), ElementsAre(kSlowNode));
+}
+
 TEST_F(StragglerDetectorTest, FindsSlowLinksDuringIngest) {
   estimate_.ingest_seconds.reset();
   workers_[kSlowNode].link_busy_fraction = 1;
