@@ -33,6 +33,7 @@ import psutil
 from dsgd_cli import Cluster, run_json, start_cluster
 from fault_stalls import read_configs, update_config
 from nightly_job import create_night_arguments
+from support.local_cluster import wait_until
 from support.partition_proxy import LinkShape, PartitionProxy
 
 MODEL = "benchmark"
@@ -177,6 +178,11 @@ def run_case(arguments: argparse.Namespace, case: str, clean: Night | None) -> N
                 for index in range(2)
             )
             cluster.run_json("submit", *first_job, "--wait", "--progress", "none")
+            # As between real nights, the workers first copy their cached partitions.
+            wait_until(
+                lambda: len(list(directory.glob("worker-*/segments/*.copy"))) == arguments.workers,
+                "a copy of every worker's cache",
+            )
             for shape in shapes:
                 shape.bytes_per_second = arguments.link_megabytes * 1e6
             night = time_night(cluster, second_job, spares, case, clean)

@@ -147,8 +147,9 @@ class Worker::State {
   const WorkerContext context_;
   MeteredExecutor executor_;
   MeteredNetwork network_;
-  SegmentCopier segment_copier_{context_.loop, context_.network, context_.link, context_.segments,
-                                [this] { return run_ != nullptr; }};
+  SegmentCopier segment_copier_{context_.loop,     context_.executor,
+                                context_.network,  context_.link,
+                                context_.segments, [this] { return run_ != nullptr; }};
   std::pair<uint64_t, uint64_t> run_order_;  // Of the newest run that was started or released.
   std::unique_ptr<WorkerRun> run_;
   std::deque<PeerBatch> early_batches_;  // Of runs whose start is still on its way.

@@ -1,11 +1,17 @@
 // Nights keep their cached days through the loss of a worker or a disk.
 #include <gmock/gmock.h>
+#include <unistd.h>
 
+#include <filesystem>
+#include <fstream>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
 #include "base/proto.h"
+#include "ingest/cache/snapshot.h"
 #include "simulation/job_sequence_test.h"
 #include "simulation/planted_bugs.h"
 
@@ -39,14 +45,16 @@ class CachedNightTest : public JobSequenceTest {
     const std::string log =
         fmt::format("synthetic:users=300,plays_per_day=3,days={},first_day=2027-01-{:02}",
                     day_count, first_day);
-    scenario.inputs[input] =
-        OpenInputSource({.inputs = {log}, .time_column = "day"}, Objective::kPlays, {});
+    scenario.inputs[input] = OpenInputSource(
+        {.inputs = {log}, .time_column = "day", .exclude_user_file = exclude_user_file},
+        Objective::kPlays, {});
     if (has_memory_error)
       scenario.inputs[input] = std::make_shared<MemoryErrorSource>(scenario.inputs[input]);
     JobRequest request = CreateRequest(input);
     request.model = model;
     request.input.time_column = "day";
     request.options.objective = Objective::kPlays;
+    request.reuses_segments = !forces_ingest;
     if (keeps_one_version) request.keep_versions = 1;
     return SubmitJob(request);
   }
@@ -76,6 +84,8 @@ class CachedNightTest : public JobSequenceTest {
 
   bool keeps_one_version = false;
   bool has_memory_error = false;
+  bool forces_ingest = false;
+  std::optional<std::string> exclude_user_file;
   Json status;
 };
 
@@ -222,21 +232,93 @@ TEST_F(CachedNightTest, ADiskThatIsLostDuringANightCostsNoCachedDay) {
   }
 }
 
-using KnownIssueCacheTest = CachedNightTest;
+class OnlyVersionTest : public CachedNightTest {
+ protected:
+  void SetUp() override {
+    keeps_one_version = true;
+    StartCluster(6);
+    FinishNight(SubmitNight(1));
+  }
 
-// The new snapshot has no copy yet, and the previous one's is deleted with its version.
-TEST_F(KnownIssueCacheTest, ADiskThatIsLostInTrainingOfTheOnlyVersionCostsTheNextNight) {
-  keeps_one_version = true;
-  StartCluster(6);
-  FinishNight(SubmitNight(1));
-  const std::string job_id = SubmitNight(2);
-  bool is_training = false;
-  cluster->on_progress = [&](const std::string&, const ProgressEvent&) { is_training = true; };
-  ASSERT_TRUE(simulator.RunUntil([&] { return is_training; }, 10s));
-  ReplaceDisk("worker-1");
-  cluster->on_progress = [](const std::string&, const ProgressEvent&) {};
-  ASSERT_EQ(FinishNight(job_id), 4);
+  void LoseDiskInTraining(const std::string& job_id) {
+    bool is_training = false;
+    cluster->on_progress = [&](const std::string&, const ProgressEvent&) { is_training = true; };
+    ASSERT_TRUE(simulator.RunUntil([&] { return is_training; }, 10s));
+    ReplaceDisk("worker-1");
+    cluster->on_progress = [](const std::string&, const ProgressEvent&) {};
+    ASSERT_EQ(FinishNight(job_id), 4);
+    simulator.RunFor(5s);
+  }
+
+  // Of the files of all snapshots and segments.
+  size_t CountStoredDatasets() {
+    std::set<std::string> ids;
+    for (const std::string& name : cluster->worker_names) {
+      for (const FileEntry& file : cluster->FindProcess(name)->segment_files.ListFiles())
+        ids.insert(file.name.substr(0, file.name.find('-')));
+    }
+    return ids.size();
+  }
+};
+
+// The new snapshot has no copy yet, and the previous one's version is deleted.
+TEST_F(OnlyVersionTest, ADiskThatIsLostInTrainingCostsTheNextNightOneDay) {
+  LoseDiskInTraining(SubmitNight(2));
+  EXPECT_EQ(CountStoredDatasets(), 1);
+  EXPECT_EQ(CountSnapshots(), 12);
+  EXPECT_EQ(FinishNight(SubmitNight(3)), 3);
+  const Json cached_digest = status.at("digest");
+  forces_ingest = true;
   EXPECT_EQ(FinishNight(SubmitNight(3)), 0);
+  EXPECT_EQ(status.at("digest"), cached_digest);
+}
+
+TEST_F(OnlyVersionTest, NoRowOfAnExpiredDayOutlivesTheVersion) {
+  LoseDiskInTraining(SubmitNight(2));
+  SegmentStore& store = *cluster->FindProcess("worker-0")->segments;
+  size_t row_count = 0;
+  for (const SegmentManifest& manifest : store.ListRetainedSnapshots()) {
+    if (manifest.segment().was_owned()) continue;
+    const std::string name = GetSegmentName(manifest.dataset().id(), manifest.segment().segment());
+    store.LoadSnapshot(name, [&](std::vector<Buffer> buffers) {
+      const auto snapshot = shuffle::Snapshot::Decode(std::move(buffers));
+      std::vector<uint16_t> indices;
+      for (const auto& partition : snapshot.header.partitions())
+        indices.push_back(partition.key().empty() ? 1 : 0);
+      EXPECT_EQ(std::ranges::count(indices, 1), 1);
+      shuffle::PairRows pairs;
+      for (const Buffer& block : snapshot.blocks) {
+        for (shuffle::BlockReader reader(block); reader.ReadRecord();) {
+          reader.DecodePairs(shuffle::RowFormat(snapshot.header), indices, pairs);
+          row_count += pairs.GetRowCount();
+          EXPECT_THAT(std::span(pairs.partitions).first(pairs.GetRowCount()), testing::Each(0));
+        }
+      }
+    });
+  }
+  simulator.RunFor(1s);
+  EXPECT_GT(row_count, 0);
+}
+
+TEST_F(OnlyVersionTest, WithoutALossEveryCopyHasTheNewestDay) {
+  FinishNight(SubmitNight(2));
+  EXPECT_EQ(CountStoredDatasets(), 1);
+  ReplaceDisk("worker-1");
+  simulator.RunFor(10s);
+  EXPECT_EQ(FinishNight(SubmitNight(3)), 4);
+}
+
+using KnownIssueCacheTest = OnlyVersionTest;
+
+// The previous copy may have rows of the newly excluded users, so it is deleted with its version.
+TEST_F(KnownIssueCacheTest, ADiskThatIsLostInAJobWithOtherExcludedUsersCostsTheNextNight) {
+  const std::string path = fmt::format("{}excluded-users-{}.txt", testing::TempDir(), getpid());
+  std::ofstream(path) << "nobody\n";
+  exclude_user_file = path;
+  LoseDiskInTraining(SubmitNight(2));
+  EXPECT_EQ(CountStoredDatasets(), 1);
+  EXPECT_EQ(FinishNight(SubmitNight(3)), 0);
+  std::filesystem::remove(path);
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ every 2 s, and one that lacks a snapshot copies it, one part at a time. So a wor
 
 - A job cancels a copy under way, and reads only a copy's header unless a source is lost. The copy's holder then sends it, or runs the lost slot itself.
 - A copy is an entry of its dataset, so it is deleted with its version. It is evicted before any own snapshot.
-- A copy is replaced only by a newer copy. A worker that loses its new snapshot before the commit thus leaves the previous night's, unless that version is deleted.
+- A copy is replaced only by a newer copy. A worker that loses its new snapshot before the commit thus leaves the previous night's.
 
 | Option | Why not |
 |---|---|
@@ -31,7 +31,6 @@ The copies double the snapshots' 195 MB, and take about 0.8 CPU seconds between 
 At full size, the copy of 4 GB needs 32 s between two hosts at 125 MB/s, unless its holder runs the slot. That was not measured.
 
 **Limits.** Jobs that follow each other at once make no copies. A disk needs 4/3 of the space of both snapshots beside its versions, so 24 GB have room for two of 4.5 GB with one version of 7 GB, and not with two.
-With `--keep-versions 1`, a disk that is lost during training costs the next night a full read (`KnownIssueCacheTest`).
 
 **Tests.** `CachedNightTest.*`, `PartitionCacheTest.ACopyIsLoadedOnlyInPlaceOfALostSnapshot`, `SnapshotStoreTest.ACopy*` and `AttemptControllerTest.ALostSlotSoonMovesToTheCopyOfItsSnapshot`.
 
@@ -66,3 +65,20 @@ The sender was also retired as slow, since its tasks waited for that link. Inges
 | The copy's holder runs the slot even if there is a spare | About 10 s to load it, and 15 s for its doubled rounds | Two slots have reached 27.3 GB, about the limit. At the limit the attempt starts again, and its segment must still reach the spare |
 | The snapshot travels through four workers | 16 s at 300 MB/s | Bundles need routes, and a relay's failure a recovery |
 | Four holders keep a quarter each | The same, and faster copies | The plan's sources must be divided, and any of five disks then costs a part |
+
+## With `--keep-versions 1`
+
+A disk that was lost during training cost the next night a full read: the new snapshot had no copy yet, and the previous one's was deleted with its version. That copy cannot simply stay, since it has the expired day's users.
+
+**Fix.** A holder keeps such a copy for 4 s, or until the new snapshot is offered. Otherwise it loads the copy, deletes its files, drops the rows of all partitions that its own new snapshot lacks, and stores the rest under the new dataset.
+The worker gets that back like any snapshot, and the next night reads one more day for its users. A night without a loss trims nothing.
+
+| Option | Why not |
+|---|---|
+| Copy during training | 4 GB more on a night's 8.6, and a loss in the first half of training would still have no copy |
+| Trim during the job | On one thread it would not end before the commit, and the holder then has a fourth replica in memory |
+| Read the input again between jobs | All workers would read all days for one slot |
+
+**Open.** The copy is deleted instead if the two jobs exclude different users, which the holder cannot identify after the job (`KnownIssueCacheTest`), or if another job starts within those seconds. On 24 GB the new snapshot has evicted it anyway.
+
+**Tests.** `OnlyVersionTest.*`.

@@ -301,4 +301,20 @@ void BlockReader::DecodePairs(const RowFormat& format, std::span<const uint16_t>
   pairs.pair_count = kept_count;
 }
 
+Buffer FilterBlock(const Buffer& block, const RowFormat& format,
+                   std::span<const uint16_t> partitions) {
+  BlockWriter writer(format);
+  PairRows pairs{.has_details = format.has_details};
+  for (BlockReader reader(block); reader.ReadRecord();) {
+    reader.DecodePairs(format, partitions, pairs);
+    if (pairs.pair_count > 0) writer.AddRecord(reader.GetUser(), /*hash=*/0, pairs);
+  }
+  std::vector<Buffer> blocks = writer.Finish();
+  RequireValid(blocks.size() <= 1, kSnapshotSubject, "block size");
+  if (blocks.empty()) return {};
+  const BlockHeader header = {GetBlockUsers(block), ReadBlockHeader(blocks[0]).end_offset};
+  std::memcpy(blocks[0].mutable_data(), &header, sizeof(header));
+  return std::move(blocks[0]);
+}
+
 }  // namespace dsgd::shuffle

@@ -107,4 +107,9 @@ class BlockReader {
   std::string_view pairs_;
 };
 
+// Returns `block` without the rows of dropped partitions, or an empty buffer if it has no others.
+// `partitions` is as in BlockReader::DecodePairs, and changes no other index.
+Buffer FilterBlock(const Buffer& block, const RowFormat& format,
+                   std::span<const uint16_t> partitions);
+
 }  // namespace dsgd::shuffle

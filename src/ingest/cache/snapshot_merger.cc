@@ -217,6 +217,7 @@ SnapshotMerger::SnapshotMerger(PartitionCache& cache, SnapshotsBySource snapshot
   received_items_ = std::move(dictionary.maps.back());
   *next_header_.mutable_users() =
       HashRange::OfStripes(layout_.first_stripe, layout_.stripe_count, layout_.grid.size).ToProto();
+  next_header_.set_excluded_user_digest(facts.excluded_user_digest);
   next_header_.set_item_index_limit(item_table.GetIndexLimit());
   for (const CachePlan::Partition& planned : plan.partitions()) {
     const auto entry = totals.partitions().find(next_header_.partitions_size());

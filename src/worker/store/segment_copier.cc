@@ -22,9 +22,15 @@ constexpr Duration kSnapshotRetryDelay = std::chrono::seconds(20);
 
 }  // namespace
 
-SegmentCopier::SegmentCopier(EventLoop& loop, Network& network, CoordinatorLink& link,
-                             SegmentStore& store, std::function<bool()> has_job)
-    : loop_(loop), network_(network), link_(link), store_(store), has_job_(std::move(has_job)) {
+SegmentCopier::SegmentCopier(EventLoop& loop, Executor& executor, Network& network,
+                             CoordinatorLink& link, SegmentStore& store,
+                             std::function<bool()> has_job)
+    : loop_(loop),
+      network_(network),
+      link_(link),
+      store_(store),
+      has_job_(std::move(has_job)),
+      trimmer_(loop, executor, store, has_job_) {
   link_.SetHandler(Topic::kSegments, {[this] { StartSession(); },
                                       [this](const Packet& packet) { ReceiveOrder(packet); }});
   network_.SetReceiver(
@@ -54,6 +60,7 @@ void SegmentCopier::ReceiveOrder(const Packet& packet) {
     const auto datasets = ParseProto<proto::job::RetainedDatasets>(packet.attachments[0].AsText());
     store_.RetainDatasets({datasets.ids().begin(), datasets.ids().end()},
                           {datasets.suspended_ids().begin(), datasets.suspended_ids().end()});
+    trimmer_.ScheduleTrimming(2 * kSnapshotOfferInterval);
     *inventory_.mutable_dataset_ids() = datasets.suspended_ids();
   }
   RunTick();
@@ -110,6 +117,7 @@ void SegmentCopier::ReceiveOffer(const Address& sender, SegmentManifest manifest
   const auto& holders = manifest.snapshot().holders();
   const bool is_owned = !holders.empty() && holders[0] == link_.GetIdentity().address;
   manifest.mutable_segment()->set_was_owned(is_owned);
+  if (!is_owned && store_.IsRetained(manifest)) store_.DropExpiredCopies(&manifest.snapshot());
   const std::string name = GetSegmentName(manifest.dataset().id(), manifest.segment().segment());
   std::erase_if(retry_times_,
                 [this](const auto& entry) { return entry.second <= loop_.GetTime(); });

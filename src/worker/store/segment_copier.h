@@ -12,6 +12,7 @@
 #include "net/network.h"
 #include "protocol/coordinator_link.h"
 #include "protocol/stored_segment.pb.h"
+#include "worker/store/copy_trimmer.h"
 #include "worker/store/segment_store.h"
 
 namespace dsgd {
@@ -19,8 +20,8 @@ namespace dsgd {
 // It runs on the event loop. A segment's copy holds one part in memory, since a job is running.
 class SegmentCopier {
  public:
-  SegmentCopier(EventLoop& loop, Network& network, CoordinatorLink& link, SegmentStore& store,
-                std::function<bool()> has_job);
+  SegmentCopier(EventLoop& loop, Executor& executor, Network& network, CoordinatorLink& link,
+                SegmentStore& store, std::function<bool()> has_job);
   ~SegmentCopier();
 
  private:
@@ -52,6 +53,7 @@ class SegmentCopier {
   CoordinatorLink& link_;
   SegmentStore& store_;
   const std::function<bool()> has_job_;
+  CopyTrimmer trimmer_;
   std::map<std::string, TimePoint> retry_times_;  // By the name of a snapshot.
   proto::job::SegmentInventory inventory_;
   std::string reported_inventory_;

@@ -22,6 +22,20 @@ constexpr Duration kYieldInterval = 50ms;
 constexpr Duration kMinLoadTimeout = 5s;
 constexpr uint64_t kMinLoadBytesPerMillisecond = 30'000;
 
+bool HasSameKeyAndModel(const SnapshotLabel& left, const SnapshotLabel& right) {
+  return left.key() == right.key() && left.model() == right.model();
+}
+
+SegmentManifest DescribeSnapshot(const std::string& dataset_id, uint32_t slot,
+                                 const SnapshotLabel& label, bool is_owned) {
+  SegmentManifest manifest;
+  manifest.mutable_dataset()->set_id(dataset_id);
+  manifest.mutable_segment()->set_segment(kFirstSnapshotSegment + slot);
+  manifest.mutable_segment()->set_was_owned(is_owned);
+  *manifest.mutable_snapshot() = label;
+  return manifest;
+}
+
 }  // namespace
 
 SegmentStore::SegmentStore(EventLoop& loop, CacheEvictingDisk& disk, Executor& executor,
@@ -83,12 +97,7 @@ void SegmentStore::StoreSnapshot(const std::string& dataset_id, uint32_t slot,
   ForgetEvictedEntries();
   const std::string name = GetSegmentName(dataset_id, kFirstSnapshotSegment + slot);
   if (options_.limit_bytes == 0 || entries_.contains(name)) return;
-  SegmentManifest manifest;
-  manifest.mutable_dataset()->set_id(dataset_id);
-  manifest.mutable_segment()->set_segment(kFirstSnapshotSegment + slot);
-  manifest.mutable_segment()->set_was_owned(true);
-  *manifest.mutable_snapshot() = label;
-  AddEntry(name, std::move(manifest), std::move(buffers));
+  AddEntry(name, DescribeSnapshot(dataset_id, slot, label, /*is_owned=*/true), std::move(buffers));
 }
 
 void SegmentStore::AddEntry(const std::string& name, SegmentManifest manifest,
@@ -126,6 +135,7 @@ void SegmentStore::ListSnapshots(const SnapshotLabel& label,
                            scope_.Bind([=, this] { ListSnapshots(label, on_listed); }));
   }
   ForgetEvictedEntries();
+  DropExpiredCopies();
   const auto snapshots = std::make_shared<std::vector<ListedSnapshot>>();
   for (const auto& [name, entry] : entries_) {
     const SegmentManifest& manifest = entry->manifest;
@@ -141,23 +151,30 @@ void SegmentStore::ListSnapshots(const SnapshotLabel& label,
   const std::string first_id =
       snapshots->empty() ? "" : entries_.at(snapshots->front().name)->manifest.dataset().id();
   DropEntries([&](const Entry& entry) {
-    return entry.IsSnapshot() && !entry.IsDurable() && entry.manifest.dataset().id() != first_id;
+    return entry.IsSnapshot() && !entry.IsDurable() &&
+           (entry.IsSnapshotCopy() || entry.manifest.dataset().id() != first_id);
   });
   std::erase_if(*snapshots, [this](const auto& listed) { return !entries_.contains(listed.name); });
   if (snapshots->empty()) return loop_.Post([on_listed] { on_listed({}); });
   const auto pending_count = std::make_shared<size_t>(snapshots->size());
   for (ListedSnapshot& snapshot : *snapshots) {
-    const auto header = std::make_shared<Buffer>();
-    LoadEntry(
-        snapshot.name, /*is_first_part=*/true,
-        [header](const std::vector<Buffer>& buffers) { *header = buffers.at(0); },
-        [=, &snapshot](bool is_loaded) {
-          if (is_loaded) snapshot.header = std::move(*header);
-          if (--*pending_count > 0) return;
-          std::erase_if(*snapshots, [](const auto& listed) { return listed.header.empty(); });
-          on_listed(std::move(*snapshots));
-        });
+    LoadSnapshotHeader(snapshot.name, [=, &snapshot](Buffer header) {
+      snapshot.header = std::move(header);
+      if (--*pending_count > 0) return;
+      std::erase_if(*snapshots, [](const auto& listed) { return listed.header.empty(); });
+      on_listed(std::move(*snapshots));
+    });
   }
+}
+
+void SegmentStore::LoadSnapshotHeader(const std::string& name,
+                                      const std::function<void(Buffer)>& on_loaded) {
+  if (!entries_.contains(name)) return loop_.Post([on_loaded] { on_loaded({}); });
+  const auto header = std::make_shared<Buffer>();
+  LoadEntry(
+      name, /*is_first_part=*/true,
+      [header](const std::vector<Buffer>& buffers) { *header = buffers.at(0); },
+      [header, on_loaded](bool is_loaded) { on_loaded(is_loaded ? *header : Buffer()); });
 }
 
 void SegmentStore::LoadSnapshot(const std::string& name, const BufferCallback& on_loaded) {
@@ -221,11 +238,55 @@ void SegmentStore::LoadEntry(const std::string& name, bool is_first_part,
 void SegmentStore::RetainDatasets(std::set<std::string> dataset_ids,
                                   std::set<std::string> suspended_ids) {
   suspended_ids_ = std::move(suspended_ids);
-  DropEntries(
-      [&](const Entry& entry) { return !dataset_ids.contains(entry.manifest.dataset().id()); });
   retained_ids_ = std::move(dataset_ids);
+  DropEntries([this](const Entry& entry) {
+    return !IsRetained(entry.manifest) && !DescribeExpiredCopy(entry);
+  });
   DropReplacedSnapshots();
   Advance();
+}
+
+std::optional<SegmentStore::ExpiredCopy> SegmentStore::DescribeExpiredCopy(
+    const Entry& entry) const {
+  const SegmentManifest& copy = entry.manifest;
+  if (!entry.IsSnapshotCopy() || !entry.IsDurable() || IsRetained(copy) || IsReplaced(copy))
+    return std::nullopt;
+  for (const auto& [name, other] : entries_) {
+    const SegmentManifest& later = other->manifest;
+    if (other->IsSnapshot() && !other->IsSnapshotCopy() && other->IsLoadable() &&
+        IsRetained(later) && later.stored_at_ms() > copy.stored_at_ms() &&
+        HasSameKeyAndModel(later.snapshot(), copy.snapshot())) {
+      return ExpiredCopy{GetSegmentName(copy.dataset().id(), copy.segment().segment()),
+                         copy.segment().segment() - kFirstSnapshotSegment, copy.snapshot(), name,
+                         later.dataset().id()};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<SegmentStore::ExpiredCopy> SegmentStore::FindExpiredCopy() const {
+  for (const auto& [name, entry] : entries_) {
+    if (std::optional<ExpiredCopy> copy = DescribeExpiredCopy(*entry)) return copy;
+  }
+  return std::nullopt;
+}
+
+void SegmentStore::DropExpiredCopies(const SnapshotLabel* label) {
+  DropEntries([&](const Entry& entry) {
+    return retained_ids_ && entry.IsSnapshotCopy() && !IsRetained(entry.manifest) &&
+           (label == nullptr || HasSameKeyAndModel(*label, entry.manifest.snapshot()));
+  });
+  Advance();
+}
+
+void SegmentStore::StoreTrimmedCopy(const ExpiredCopy& copy, std::vector<Buffer> buffers) {
+  SegmentManifest manifest =
+      DescribeSnapshot(copy.later_dataset_id, copy.slot, copy.label, /*is_owned=*/false);
+  const std::string name = GetSegmentName(copy.later_dataset_id, manifest.segment().segment());
+  if (!IsRetained(manifest) || entries_.contains(name)) return;
+  spdlog::info("no worker offers the cached partitions {}, so a part of {} replaces them", name,
+               copy.name);
+  AddEntry(name, std::move(manifest), std::move(buffers));
 }
 
 bool SegmentStore::IsRetained(const SegmentManifest& manifest) const {
@@ -239,8 +300,7 @@ bool SegmentStore::IsReplaced(const SegmentManifest& snapshot) const {
     const SegmentManifest& other = item.second->manifest;
     return item.second->IsDurable() && item.second->IsSnapshot() && IsRetained(other) &&
            other.dataset().id() != snapshot.dataset().id() &&
-           other.snapshot().key() == snapshot.snapshot().key() &&
-           other.snapshot().model() == snapshot.snapshot().model() &&
+           HasSameKeyAndModel(other.snapshot(), snapshot.snapshot()) &&
            other.segment().was_owned() == snapshot.segment().was_owned() &&
            other.stored_at_ms() > snapshot.stored_at_ms();
   });
@@ -491,7 +551,7 @@ void SegmentStore::AdmitEntry(const std::string& name, uint64_t free_bytes) {
   const uint64_t budget = std::min(
       snapshot_budget, (half_bytes - std::min(half_bytes, expected_blob_bytes_ / 2)) / 5 * 8);
   const EntryPointer entry = entries_.at(name);
-  if (entry->IsSnapshot() && entry->is_copying)
+  if (entry->IsSnapshotCopy() || (entry->IsSnapshot() && entry->is_copying))
     return AdmitSnapshotCopy(name, std::min(options_.limit_bytes, half_bytes / 2 * 3));
   const std::string& dataset_id = entry->manifest.dataset().id();
   uint64_t dataset_bytes = entry->byte_count;

@@ -69,21 +69,42 @@ class SegmentStore {
     Buffer header;             // Its first buffer.
   };
   // Lists the readable snapshots with the key of `label`: those of its model first, and then the
-  // newest. It drops the unwritten snapshots of other datasets than the first one's.
+  // newest. It drops unwritten copies, and unwritten snapshots of other datasets than the first
+  // one's.
   using SnapshotListCallback = std::function<void(std::vector<ListedSnapshot>)>;
   void ListSnapshots(const SnapshotLabel& label, const SnapshotListCallback& on_listed);
   // As LoadSegment. The argument is empty instead of null, and also at the memory limit.
   using BufferCallback = std::function<void(std::vector<Buffer>)>;
   void LoadSnapshot(const std::string& name, const BufferCallback& on_loaded);
 
-  // Deletes the segments and snapshots of all other datasets. A suspended job resumes from each of
-  // `suspended_ids` even if its input has changed, so only a lack of disk space evicts those.
+  // The argument is empty on failure.
+  void LoadSnapshotHeader(const std::string& name, const std::function<void(Buffer)>& on_loaded);
+
+  // Deletes the segments and snapshots of all other datasets, except expired copies. A suspended
+  // job resumes from each of `suspended_ids` even if its input has changed, so only a lack of disk
+  // space evicts those.
   void RetainDatasets(std::set<std::string> dataset_ids, std::set<std::string> suspended_ids = {});
+
+  // The methods of a CopyTrimmer, which soon deletes every expired copy. That is one whose dataset
+  // is no longer retained, beside an own snapshot of a later dataset that has no copy yet.
+  struct ExpiredCopy {
+    std::string name;
+    uint32_t slot = 0;
+    SnapshotLabel label;
+    std::string later_name;  // Of that own snapshot.
+    std::string later_dataset_id;
+  };
+  std::optional<ExpiredCopy> FindExpiredCopy() const;
+  // Deletes those with the key and the model of `label`, or all if it is null.
+  void DropExpiredCopies(const SnapshotLabel* label = nullptr);
+  // Stores `buffers` as a copy in the later dataset, if that is still retained.
+  void StoreTrimmedCopy(const ExpiredCopy& copy, std::vector<Buffer> buffers);
 
   // The methods of a SegmentCopier. `name` is that of GetSegmentName.
   std::vector<proto::job::SegmentId> ListDurableSuspendedSegments();
   // Returns the durable snapshots of retained datasets, without their parts.
   std::vector<SegmentManifest> ListRetainedSnapshots();
+  bool IsRetained(const SegmentManifest& manifest) const;
   // Whether the store would keep a copy of this snapshot, given the space.
   bool LacksSnapshot(const SegmentManifest& manifest) const;
   // Calls `on_read` with the verified part of a durable segment, or with nothing.
@@ -133,7 +154,7 @@ class SegmentStore {
   // With `is_first_part`, it gets at least the buffers of that part.
   void LoadEntry(const std::string& name, bool is_first_part, const BufferCallback& decode,
                  std::function<void(bool is_loaded)> on_ended);
-  bool IsRetained(const SegmentManifest& manifest) const;
+  std::optional<ExpiredCopy> DescribeExpiredCopy(const Entry& entry) const;
   bool IsReplaced(const SegmentManifest& snapshot) const;
   void DropReplacedSnapshots();
   void PrefetchNewestSnapshot();
