@@ -43,7 +43,7 @@ After a restart it checks the acknowledged job, exports the acknowledged version
 | Cluster | Faults | Jobs | Result |
 |---|---|---|---|
 | Four clusters of one machine each, which also publish with top-k and export to that machine's disk | 23 power losses each; 87 restarts were followed by a whole check | 1,619 | No job, version, publication, backup or export was lost or damaged |
-| Five meta nodes and four workers on nine machines | All lose power together, 7 times before the client stopped | 174 | Nothing was lost, but [one backup hung](../bugs/operations/backup-hangs-after-power-loss.md) |
-| The same, with two clocks 3 hours ahead, two 3 hours behind and one 90 s ahead, and `--deadline 600` | 5 such power losses and 5 crashes of the leader | 53 | No job failed, and the commit times were right. The clock that was ahead by hours never led |
+| Five meta nodes and four workers on nine machines | All lose power together, 6 times before the client stopped | 174 | Nothing was lost, but [one backup hung](../bugs/operations/backup-hangs-after-power-loss.md) |
+| The same, with two clocks 3 hours ahead, two 3 hours behind and one 90 s ahead, and `--deadline 600` | 4 such power losses and 5 crashes of the leader | 53 | No job failed, and the commit times were right. The clock that was ahead by hours was not seen to lead |
 
 Faults during an upgrade ran on one machine, in 74 nights of a tester.
