@@ -97,6 +97,17 @@ So at 150 MB/s the newest version of the larger job keeps a copy, and that of th
 and otherwise [need their publications](version-restoration.md). A segment of these jobs has several GB and is not copied in time, so a job whose three
 replicas all leave resumes from a checkpoint, or from its input. Shards that keep one copy are repaired after the exit.
 
+### Half of 64 machines
+
+Commit ded38b3d, one run, with two versions of 464M rows on disks that were 80% full, right after a night in which a worker had crashed. 32 workers got SIGTERM, and SIGKILL 30 s later; 31 stayed. We then counted the files on those.
+
+| Version | Shards with 0, 1, 2 and 3 copies on the staying workers before | After |
+|---|---|---|
+| Newest | 432, 543, 802, 271 | 0, **7**, 1,770, 271 |
+| Older | 414, 586, 781, 267 | 0, 272, 1,434, 342 |
+
+Nothing was lost, and the status reported 0 tolerated failures. The goal of two copies for every shard of the newest version was missed by 0.3%, as the simulation had predicted.
+
 ## Tests
 
 `tests/simulation/preemptions.cc` erases the disk of each worker that exits, and counts the copies on the other disks. `handover_test.cc` there has the scripted

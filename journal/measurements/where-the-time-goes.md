@@ -296,3 +296,18 @@ It started once the older version had been deleted and the caches had been copie
 | A crash in the first item epoch, and a pause of 30 s from 11 s later | The six repairs ended 29 s after the pause began. The worker that had returned then got replicas again, for which the last item epoch waited | 38 s |
 
 On 8 such machines with a sixteenth of the log, a clean night took 56 s. With a restart in ingest (5 s), a crash and a pause that left one segment with one replica, it took 95 s, also with the cold job's digest.
+
+### After the repairs were changed
+
+**Question.** Item epochs now end without a joining replica, and a returning worker gets none back. What do a restart in ingest, a crash and a pause cost then?
+
+Commit ded38b3d, the brief's night with seed 347, on 64 machines that were as fast as those above. One run each.
+
+| Job | Seconds | Ingest | Training | Commit | NDCG@10 | Peak GB |
+|---|---|---|---|---|---|---|
+| Cold | 132 | 88 | 39 | 4.7 | | |
+| The next night | 77 | 34 | 43 | 0.5 | .0102 | 19.4 |
+| The cold job's window from the cache, with faults | 100 | 46 | 48 | 6.2 | The cold job's digest | 18.6 |
+
+One worker was killed after the read and restarted 2 s later, one was killed for good in the first item epoch, and one was paused for 30 s in the next user epoch.
+That night took 30% longer than the clean one, which also had a warm start and a baseline. The gate of the clean night skipped no market.

@@ -21,6 +21,10 @@ void BlobLocations::ApplyReport(const NodeRecord& node, const proto::blob::Repor
     index_.GetInventory(node.identity.name).capacity_bytes = report.capacity_bytes();
   repair_.GetSpace().UpdateRoom(node);
   if (has_stall_ended) on_stall_ended_();
+  for (const auto& copy : report.unusable()) {
+    BlobEntry* blob = copy.is_failed_write() ? index_.FindBlob(DecodeBlobKey(copy.key())) : nullptr;
+    if (blob != nullptr && blob->copies.empty()) blob->size = copy.size();
+  }
   deletion_.RemoveUnneededCopies(node, {report.unusable().begin(), report.unusable().end()},
                                  references_.IsSettled(), /*are_pending=*/false);
   RecordPendingWrites(node, report);

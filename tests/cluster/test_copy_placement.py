@@ -92,11 +92,12 @@ def test_shards_do_not_take_the_disk_space_that_etcd_needs(start_cluster, tmp_pa
     cluster.kill("worker-0")
     blob_directory = cluster.get_data_directory("meta-0") / "blobs"
 
-    def get_fault():
+    def find_warning():
         assert not list(blob_directory.glob("*.blob"))
-        return cluster.get_status()["nodes"][0]["fault"]
+        return [text for text in cluster.get_status()["warnings"] if "disk space of meta-0" in text]
 
-    assert "reserved for etcd" in wait_until(get_fault, "the refusal")
+    wait_until(find_warning, "the refusal")
+    assert cluster.get_status()["nodes"][0]["state"] == "live"
     assert cluster.get_status()["under_replicated"] > 0
     cluster.restart_node("worker-0")
     wait_until(lambda: is_recovered(cluster), "the recovery")

@@ -265,3 +265,26 @@ def test_a_failed_publication_to_a_fixed_prefix_is_repeated_with_a_new_list(
     if result.returncode != 0:
         assert "--exclude-file" in result.stderr and "choose a new location" in result.stderr
         raise RefusedRetryError(result.stderr)
+
+
+def test_a_repeated_publication_removes_the_marker_of_its_old_table(
+    directory,
+    start_s3_cluster,
+    s3_server,  # noqa: F811
+    tmp_path,
+):
+    path, denied_names = tmp_path / "ids", ["/1/model.json"]
+    path.write_text("id-1\n")
+
+    def deny_writes(method, request_path):
+        is_denied = method in ("PUT", "POST") and denied_names[-1] in request_path
+        return make_error_reply(403, "AccessDenied") if is_denied else None
+
+    cluster, root = start_s3_cluster(deny_writes), f"s3://{s3_server.bucket}/marked/{{version}}"
+    cluster.run(*list_s3_job(directory, path, root), expected_exit_code=1)
+    assert "_SUCCESS" in s3_server.read_objects("marked/1/recommendations.parquet")
+    denied_names.append("/ranking-")
+    path.write_text("id-1\nid-2\n")
+    publication = ["model", "publish", "m", root, "--top-k=99", "--exclude-file", path]
+    cluster.run(*publication, expected_exit_code=1)
+    assert not s3_server.read_objects("marked/1/recommendations.parquet")

@@ -125,10 +125,19 @@ TEST_F(EarlyRetentionTest, AJobCommitsInTheSpaceThatItsRetentionFrees) {
 }
 
 TEST_F(EarlyRetentionTest, TheNewestVersionStaysUntilTheCommit) {
+  CallLeader(&Coordinator::DeleteVersions, "m", 1, 2);
+  simulator.RunFor(2min);
+  FillDisks(cluster->worker_names);
+  request.keep_versions = 1;
+  ExpectBlockedCommit();
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(3));
+}
+
+TEST_F(EarlyRetentionTest, VersionsThatFreeTooLittleAreNotDeleted) {
   request.keep_versions = 1;
   request.options.rank = 256;
   ExpectBlockedCommit();
-  EXPECT_THAT(ListVersionNumbers(), ElementsAre(3));
+  EXPECT_THAT(ListVersionNumbers(), ElementsAre(1, 2, 3));
 }
 
 TEST_F(EarlyRetentionTest, VersionsThatTheCommitKeepsAreNotDeleted) {

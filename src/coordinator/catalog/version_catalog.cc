@@ -390,10 +390,17 @@ std::vector<uint64_t> VersionCatalog::DeleteVersions(const VersionRange& range) 
   return deleted_numbers;
 }
 
-void VersionCatalog::ApplyRetentionEarly(const std::string& model, uint64_t keep_versions) {
+void VersionCatalog::ApplyRetentionEarly(const std::string& model, uint64_t keep_versions,
+                                         uint64_t missing_bytes) {
   const std::vector<uint64_t> numbers = ListNumbers(model);
   const uint64_t kept_count = std::max<uint64_t>(keep_versions - 1, 1);
   if (numbers.size() <= kept_count || !blobs_.AreReadable(FindNewest(model)->shards)) return;
+  uint64_t freed_bytes = 0;
+  for (const uint64_t number : std::span(numbers).first(numbers.size() - kept_count)) {
+    for (const Digest& blob : models_.at(model).at(number).version.ListBlobs())
+      freed_bytes += blobs_.GetBlobSize(blob);
+  }
+  if (freed_bytes < missing_bytes) return;
   spdlog::warn("the next version of model {} lacks disk space, so keep_versions {} applies first",
                model, keep_versions);
   DeleteVersions({.model = model, .last_number = numbers[numbers.size() - kept_count - 1]});

@@ -114,8 +114,10 @@ class VersionCatalog {
   std::vector<uint64_t> DeleteVersions(const VersionRange& range);
 
   // Deletes the versions that the next AddVersion with `keep_versions` would retire, except the
-  // newest. It does nothing unless that one is readable, since the addition may never happen.
-  void ApplyRetentionEarly(const std::string& model, uint64_t keep_versions);
+  // newest. Since the addition may never happen, it does nothing unless that one is readable and
+  // they have at least `missing_bytes`.
+  void ApplyRetentionEarly(const std::string& model, uint64_t keep_versions,
+                           uint64_t missing_bytes);
 
   // Takes or renews a lease. Leases are stored, and a new leader gives each its full duration.
   const ModelVersion& LeaseVersion(const std::string& model, std::optional<uint64_t> number,

@@ -579,9 +579,11 @@ void JobQueue::EnforceDeadlines() {
 void JobQueue::RunTick() {
   EnforceDeadlines();
   SkipLostTrainedPairs();
-  if (run_ && running_job_->request.keep_versions && run_->IsCommitWaitingForSpace())
-    versions_.ApplyRetentionEarly(running_job_->request.model,
-                                  *running_job_->request.keep_versions);
+  if (const auto byte_count = run_ ? run_->CountMissingCommitBytes() : std::nullopt) {
+    const JobRequest& request = running_job_->request;
+    if (request.keep_versions)
+      versions_.ApplyRetentionEarly(request.model, *request.keep_versions, *byte_count);
+  }
   if (run_) run_->SetVersionShards(sources_.RequestShards(*running_job_));
   if (run_ && run_->IsTraining()) running_job_->suspended_dataset_id.clear();
   ScheduleJobs();

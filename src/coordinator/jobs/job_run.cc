@@ -139,9 +139,16 @@ class JobRun::State {
 
   bool HasAbsentWorkers() const { return monitor_.CountAbsentWorkers() > 0; }
 
-  bool IsCommitWaitingForSpace() const {
-    return checkpointer_.IsCommitStalled(GetTime()) && context_.blobs.LacksSpace() &&
-           !DescribeRefusal(attempt_->checks);
+  std::optional<uint64_t> CountMissingCommitBytes() const {
+    if (!checkpointer_.IsCommitting() || !checkpointer_.IsCommitStalled(GetTime()) ||
+        !context_.blobs.LacksSpace() || DescribeRefusal(attempt_->checks))
+      return std::nullopt;
+    uint64_t byte_count = 0;
+    for (const Digest& shard : checkpointer_.GetFinalShards()) {
+      if (context_.blobs.ListHolders(shard).empty())
+        byte_count += context_.blobs.GetBlobSize(shard);
+    }
+    return byte_count;
   }
 
   JobStatus GetStatus() const {
@@ -730,7 +737,9 @@ JobWait JobRun::GetWait() const { return state_->GetWait(); }
 
 bool JobRun::HasAbsentWorkers() const { return state_->HasAbsentWorkers(); }
 
-bool JobRun::IsCommitWaitingForSpace() const { return state_->IsCommitWaitingForSpace(); }
+std::optional<uint64_t> JobRun::CountMissingCommitBytes() const {
+  return state_->CountMissingCommitBytes();
+}
 
 bool JobRun::IsTraining() const { return !IsBeforeTraining(state_->GetState()); }
 

@@ -69,8 +69,9 @@ class JobRun {
   bool IsTraining() const;  // Or committing.
   JobWait GetWait() const;
   bool HasAbsentWorkers() const;  // Dead ones that may still return.
-  // Whether the gate has passed, and the commit has stalled for lack of disk space.
-  bool IsCommitWaitingForSpace() const;
+  // Returns the size of the final shards that have no copy, if the gate has passed and the commit
+  // has stalled for lack of disk space.
+  std::optional<uint64_t> CountMissingCommitBytes() const;
 
   // Returns the id under which workers store the segments; empty during ingest.
   const std::string& GetDatasetId() const;

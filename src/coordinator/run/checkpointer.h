@@ -64,6 +64,8 @@ class Checkpointer {
   // Returns the pass whose rows are being saved.
   std::optional<uint32_t> GetSavedPass() const;
   bool IsCommitting() const { return collector_ && !collector_->GetPassDigest(); }
+  // Only while IsCommitting. It is empty until all segments have reported.
+  const std::vector<Digest>& GetFinalShards() const { return collector_.value().GetShards(); }
   // Whether each final shard has a copy, so that the replicas are no longer needed.
   bool IsModelStored() const;
   // Returns whether the final shards have gained a copy since it last returned true.

@@ -37,6 +37,7 @@ class ShardCollector {
   std::vector<std::vector<Digest>> ListKnownItemBlobs() const;
   // Whether GetDurableShards has found all the reports that it needs.
   bool HasEveryReport() const { return !shards_.empty(); }
+  const std::vector<Digest>& GetShards() const { return shards_; }  // Empty until then.
   // Whether the shards are known and each has a copy, so that the replicas are no longer needed.
   bool AreShardsStored() const;
   // Returns whether a node has more copies than at any earlier call. Until the segments have

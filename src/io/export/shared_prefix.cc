@@ -9,6 +9,7 @@
 // claim exists. So a later attempt, whose restrictions may have changed, can revoke that claim.
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/error.h"
 #include "io/export/shared_file_output.h"
@@ -234,11 +235,16 @@ class SharedPrefix : public SharedFileOutput {
     if (labels.empty() || files.contains(kMetadataFileName)) return;
     RequireNoOtherClaim(files);
     Discard();
-    for (const auto& [path, size] : layout_.ListFiles(store_, target_)) {
+    files = layout_.ListFiles(store_, target_);
+    bool has_marker = files.contains(GetRankingMarkerPath());
+    for (const auto& [path, size] : files) {
       const auto has_label = [&](const std::string& label) {
         return path.ends_with("-" + label + ".parquet");
       };
-      if (std::ranges::any_of(labels, has_label)) RemoveObject(GetPath(path));
+      if (std::ranges::none_of(labels, has_label)) continue;
+      // A table must not be marked as complete while it lacks parts.
+      if (std::exchange(has_marker, false)) RemoveObject(GetPath(GetRankingMarkerPath()));
+      RemoveObject(GetPath(path));
     }
   }
 
