@@ -30,5 +30,5 @@ The record of why dsgd is as it is: each decision with its options, numbers, fai
 | Training on a cluster | [Passes and attempts](design/passes-and-attempts.md), [standbys](design/recovery.md), [packets](design/ring-packets.md), [the transport](design/transport.md), [failure detection](design/failure-detection.md), [dead workers](design/dead-workers.md), [faulty machines](design/faulty-machines.md), [stragglers](design/stragglers.md), [unequal segments](design/unequal-segments.md), [shared hosts](design/shared-hosts.md) |
 | Storage and output | [Blobs](design/blob-storage.md), [Parquet export](design/model-export.md), [published top-k](design/published-top-k.md), [evaluation](design/evaluate-id-lookup.md) |
 | Metadata | [The supervisor](design/etcd-supervisor.md), [elections](design/leader-election.md), [an unreachable leader](design/leader-unreachable-by-clients.md) |
-| Measurements | [The largest night](measurements/where-the-time-goes.md), [its passes](measurements/passes-of-a-night.md), [its links](measurements/links-of-a-night.md), [other runs at the limits](measurements/runs-at-the-limits.md), [scaling](measurements/cluster-scaling.md), [small jobs](measurements/small-jobs.md), [memory](measurements/memory.md), [the cost model](measurements/cost-model.md), [the leader's load](measurements/leader-load.md), [repairs](measurements/repair-cost.md), [the promises](measurements/promise-check.md) and [their check for 0.6.0](measurements/promise-check-0.6.0.md), [Spark ALS](measurements/spark-comparison.md) |
+| Measurements | [The largest night](measurements/where-the-time-goes.md), [its passes](measurements/passes-of-a-night.md), [its links](measurements/links-of-a-night.md), [other runs at the limits](measurements/runs-at-the-limits.md), [a review of changed tests](measurements/review-of-changed-tests.md), [scaling](measurements/cluster-scaling.md), [small jobs](measurements/small-jobs.md), [memory](measurements/memory.md), [the cost model](measurements/cost-model.md), [the leader's load](measurements/leader-load.md), [repairs](measurements/repair-cost.md), [the promises](measurements/promise-check.md) and [their check for 0.6.0](measurements/promise-check-0.6.0.md), [Spark ALS](measurements/spark-comparison.md) |
 | Releases | [The baseline](measurements/baseline.md), [0.2.0](measurements/release-0.2.0-figures.md), [0.3.0](measurements/release-0.3.0-quality.md), [0.4.0](measurements/release-0.4.0-figures.md), [0.5.0](measurements/release-0.5.0-figures.md), [0.6.0](measurements/release-0.6.0-figures.md), [its peers](measurements/peers-0.6.0.md) |

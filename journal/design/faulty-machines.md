@@ -26,4 +26,6 @@ the simulator; the thresholds were not tuned on real outages.
 A new leader and each job learn the faults again, which costs two more crashes. Only one worker lists the input, so the job does not notice if that worker's directory
 has some of the files. If that worker lists files that the others lack, their errors fail the job, since they look like a change of the input
 (`KnownIssueTest.TheFirstWorkersCopyOfTheInputDecidesTheJob`). A fix needs a second listing, and a way to tell an outdated copy from a file that has just arrived. It was not tried.
+A file that is deleted during ingest looks like a missing mount. On three workers, two are excluded for it, and the third lists again and trains with one replica, as in 0.6.0; a tester's crash then repeated 144 sub-epochs
+(`KnownIssueTest.ADeletedFileLeavesOneOfThreeWorkersTraining`). A second listing would tell these apart too.
 If the tasks of a host's three workers hang while its disk works, they are excluded in two rounds, which delayed a simulated job by 5 minutes.

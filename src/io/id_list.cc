@@ -325,7 +325,6 @@ uint64_t ListEntry::ComputeDigestTerm() const {
 IdList IdList::Open(const std::string& location, const AllowedRoots& roots) {
   if (IsS3Location(location)) return CreateList(location, OpenObject(location, roots));
   const auto file = std::make_shared<ListFile>(OpenRegularFile(location, roots));
-  // A file that is unreadable or stalls does so in this call, which workers monitor.
   file->RecordContent();
   return CreateList(location, [file](const BlockVisitor& visit) { file->VisitBlocks(visit); });
 }

@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "io/id_list.h"
+
 namespace dsgd {
 namespace {
 
@@ -27,6 +29,19 @@ struct ReadMonitor::Registry {
     return call;
   }
 
+  // Returns the result of `read`, whose argument forwards each part of the input to `consume`.
+  auto MonitorRead(const InputSource& source, uint64_t source_generation, const auto& read,
+                   const auto& consume) {
+    const std::shared_ptr<Call> call = StartCall(source_generation);
+    const ReleaseHandle counter = source.CountSteps(call->step_count);
+    return read([&](const auto& part) {
+      call->is_consuming = true;
+      consume(part);
+      ++call->step_count;
+      call->is_consuming = false;
+    });
+  }
+
   std::atomic<uint64_t> generation = 0;  // Sources of earlier ones are abandoned.
   std::mutex mutex;
   std::vector<std::weak_ptr<Call>> calls;
@@ -45,14 +60,9 @@ class ReadMonitor::MonitoredSource final : public InputSource {
 
   SplitSummary ReadSplit(const InputSplit& split,
                          const std::function<void(const RatingBatch&)>& consume) const override {
-    const std::shared_ptr<Call> call = registry_->StartCall(generation_);
-    const ReleaseHandle counter = source_->CountSteps(call->step_count);
-    return source_->ReadSplit(split, [&](const RatingBatch& batch) {
-      call->is_consuming = true;
-      consume(batch);
-      ++call->step_count;
-      call->is_consuming = false;
-    });
+    return registry_->MonitorRead(
+        *source_, generation_,
+        [&](const auto& monitored) { return source_->ReadSplit(split, monitored); }, consume);
   }
 
   bool HasExcludedUsers() const override { return source_->HasExcludedUsers(); }
@@ -60,7 +70,14 @@ class ReadMonitor::MonitoredSource final : public InputSource {
   std::shared_ptr<const IdList> ReadExcludedUsers() const override {
     const std::shared_ptr<Call> call = registry_->StartCall(generation_);
     const ReleaseHandle counter = source_->CountSteps(call->step_count);
-    return source_->ReadExcludedUsers();
+    std::shared_ptr<const IdList> list = source_->ReadExcludedUsers();
+    if (!list || !list->read_content) return list;
+    auto monitored = std::make_shared<IdList>(*list);
+    monitored->read_content = [list, source = source_, registry = registry_,
+                               generation = generation_](const BlockVisitor& visit) {
+      registry->MonitorRead(*source, generation, list->read_content, visit);
+    };
+    return monitored;
   }
 
  private:

@@ -78,4 +78,5 @@ def test_wrong_rows_of_one_country_on_the_newest_day(model, objective):
         damage = {"value": ROWS.value.mask(IS_JP & IS_NEWEST, 6 - ROWS.value)}
     options = list_options(model, LAST_DAY, objective=objective)
     status = model.expect_refusal("metric_drop:JP", ROWS.assign(**damage), *options, gate)
-    assert list_failed_checks(status) <= {"metric_drop:JP", "newest_rows:JP", "unknown_rows:JP"}
+    id_checks = {"unknown_rows:JP"} if objective == "plays" else set()
+    assert list_failed_checks(status) <= {"metric_drop:JP", "newest_rows:JP", *id_checks}

@@ -93,6 +93,7 @@ TEST_P(WorkerCountTest, IngestContinuesWithoutAWorkerInACrashLoop) {
   const Json expected = WaitForJob(SubmitJob(request), 5min);
   ASSERT_EQ(expected.at("state"), "committed");
   request.input.min_item_pairs = 1;  // The job cannot load the stored segments.
+  if (GetParam() == 6) request.deadline_seconds = 60;
   const Json status = RunWithCrashLoop(request, "worker-1", 5min);
   ASSERT_EQ(status.at("state"), "committed");
   EXPECT_EQ(status.at("attempt"), 1);

@@ -65,6 +65,24 @@ class PartialInputSource final : public MemoryInputSource {
   const size_t file_count_;
 };
 
+// Its first listing has files that are deleted before they are read.
+class ShrinkingInputSource final : public InputSource {
+ public:
+  InputListing ListSplits() const override {
+    return (listing_count_++ == 0 ? original_ : remaining_).ListSplits();
+  }
+
+  SplitSummary ReadSplit(const InputSplit& split,
+                         const std::function<void(const RatingBatch&)>& consume) const override {
+    return remaining_.ReadSplit(split, consume);
+  }
+
+ private:
+  const PartialInputSource original_{21};
+  const PartialInputSource remaining_{20};
+  mutable size_t listing_count_ = 0;
+};
+
 using KnownIssueTest = JobSequenceTest;
 
 // journal/design/faulty-machines.md
@@ -76,6 +94,15 @@ TEST_F(KnownIssueTest, TheFirstWorkersCopyOfTheInputDecidesTheJob) {
   EXPECT_EQ(RunJob(CreateRequest("/ratings")).at("error"), "not found");
   first_input = std::make_shared<PartialInputSource>(10);
   EXPECT_EQ(RunJob(CreateRequest("/ratings")).at("dataset").at("rating_count"), 1000);
+}
+
+// journal/design/faulty-machines.md
+TEST_F(KnownIssueTest, ADeletedFileLeavesOneOfThreeWorkersTraining) {
+  scenario.inputs["/ratings"] = std::make_shared<ShrinkingInputSource>();
+  StartCluster(3);
+  const Json status = RunJob(CreateRequest("/ratings"));
+  ASSERT_EQ(status.at("state"), "committed") << status.at("error");
+  EXPECT_EQ(status.at("workers").size(), 1);
 }
 
 }  // namespace

@@ -61,7 +61,21 @@ void CheckEndedPasses(const RunState& previous, const RunState& state, const Lag
       record.Require(CountFinishedReplicas(placement, segment, previous.next_pass(), trace) > 0,
                      "P3: pass {} ends before a replica of segment {} has finished it",
                      previous.next_pass(), segment);
+      for (const Member& member : placement.segments(static_cast<int>(segment)).members()) {
+        record.Require(trace.passes.at(previous.next_pass()).solved_side != Side::kItems ||
+                           member.stage() != Member::IN_SYNC ||
+                           trace.has_finished(GetNode(placement, member.node()), segment,
+                                              previous.next_pass()),
+                       "P4: item epoch {} ends before an in-sync replica has finished it",
+                       previous.next_pass());
+      }
     }
+  }
+  if (placement.generation() > previous.placement().generation() &&
+      !state.uncommitted_passes().empty()) {
+    record.Require(placement.has_last_uncommitted_pass() &&
+                       placement.last_uncommitted_pass() == state.next_pass() - 1,
+                   "P4: generation {} has a wrong last_uncommitted_pass", placement.generation());
   }
   for (uint32_t pass = first_pass; pass < state.next_pass(); ++pass) {
     const PassSpec& spec = trace.passes.at(pass);

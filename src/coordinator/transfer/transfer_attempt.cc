@@ -105,6 +105,8 @@ TransferAttempt::TransferAttempt(EventLoop& loop, MembershipView& membership, Bl
 }
 
 void TransferAttempt::ReuseEligibility(const StoredEligibility& eligibility) {
+  // A worker that lacks the mount may have read local files. Only an S3 prefix needs one content.
+  if (excluded_workers_.contains(eligibility.reader_name) && !IsS3Location(location_)) return;
   const auto is_excluded = [this](const NodeRecord* node) {
     return excluded_workers_.contains(node->identity.name);
   };
@@ -112,7 +114,7 @@ void TransferAttempt::ReuseEligibility(const StoredEligibility& eligibility) {
     if (std::ranges::all_of(blobs_.ListHolders(blob), is_excluded)) return;
   }
   RecordWarnings(eligibility.result);
-  RecordEligibility(eligibility.result);
+  RecordEligibility(eligibility.result, eligibility.reader_name);
   pending_stripes_.clear();
 }
 
@@ -222,7 +224,7 @@ void TransferAttempt::HandleResult(const NodeRecord& node, const proto::transfer
       if (step_ == Task::PREPARE) outcome_->faulty_workers = SelectHostExclusions(node);
     }
   } else if (step_ == Task::READ_ELIGIBILITY) {
-    RecordEligibility(result);
+    RecordEligibility(result, node.identity.name);
   } else if (step_ == Task::SPLIT_ITEMS) {
     ranking_.RecordSplit(node.identity.name, result, packet.attachments.at(1));
   } else if (step_ == Task::INSPECT) {
@@ -241,10 +243,12 @@ void TransferAttempt::RecordWarnings(const proto::transfer::Result& result) {
   warnings_.resize(std::min(warnings_.size(), kMaxTaskWarningCount));
 }
 
-void TransferAttempt::RecordEligibility(const proto::transfer::Result& result) {
+void TransferAttempt::RecordEligibility(const proto::transfer::Result& result,
+                                        const std::string& reader_name) {
   ranking_.RecordEligibility(result);
   model_.eligibility_id = result.eligibility_id();
-  eligibility_ = {result, blobs_.AddReference(ranking_.ListChunks(), /*is_urgent=*/true)};
+  eligibility_ = {result, blobs_.AddReference(ranking_.ListChunks(), /*is_urgent=*/true),
+                  reader_name};
 }
 
 void TransferAttempt::RecordInspection(const proto::transfer::Result& result,
@@ -497,6 +501,12 @@ void TransferAttempt::StartProbe() {
 
 // A directory that only a minority can write to may be on a local disk below a mount point.
 void TransferAttempt::FinishProbe() {
+  if (IsMajority(writing_workers_) && eligibility_ &&
+      failing_workers_.contains(eligibility_->reader_name)) {
+    outcome_ = {probe_error_, /*is_retryable=*/true,
+                failing_workers_};  // Another worker reads the restrictions.
+    return;
+  }
   if (IsMajority(writing_workers_) || (failing_workers_.empty() && excluded_workers_.empty())) {
     if (!probe_error_.empty()) warnings_.push_back("continued without " + probe_error_);
     excluded_workers_.merge(failing_workers_);

@@ -51,6 +51,7 @@ struct TransferModel {
 struct StoredEligibility {
   proto::transfer::Result result;  // Of READ_ELIGIBILITY.
   ReleaseHandle reference;         // To its blobs.
+  std::string reader_name;
 };
 
 struct TransferOutcome {
@@ -135,7 +136,7 @@ class TransferAttempt {
   bool IsPairStep() const { return step_ == Task::WRITE_PAIRS || step_ == Task::READ_PAIRS; }
   void RecordInspection(const proto::transfer::Result& result, std::string metadata_text);
   void RecordWarnings(const proto::transfer::Result& result);
-  void RecordEligibility(const proto::transfer::Result& result);
+  void RecordEligibility(const proto::transfer::Result& result, const std::string& reader_name);
   void RecordShard(const proto::transfer::Result& result);
   uint64_t EstimateTaskMemory() const;
   void UpdateMemoryEstimate();

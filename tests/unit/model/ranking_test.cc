@@ -276,7 +276,7 @@ TEST_F(ExponentChoiceTest, TakesTheLowestPositiveExponentOnlyIfItIsBetterThanThe
 }
 
 TEST_F(ExponentChoiceTest, AcceptsNoLargeLossForNewItems) {
-  AddExponent(-0.04, -0.04, 0.06);
+  AddExponent(-0.03, -0.03, 0.06);
   EXPECT_EQ(ChooseIndex(), 0);
 }
 
