@@ -205,6 +205,7 @@ class EligibilityTable::Builder {
     IdColumn items;
     const auto add_items = [&] {
       std::vector<Row> rows;
+      rows.reserve(items.size());
       for (size_t row = 0; row < items.size(); ++row)
         rows.push_back({items[row], HashListedItem(items[row]), kExcluded});
       AddRows(rows, 0);

@@ -11,3 +11,6 @@
 **Cost.** After one such crash, other workers write that worker's stripes.
 
 **Test.** `TransferTest.APublicationContinuesWithoutAWorkerThatCrashesAtEveryTask`.
+
+**A regression.** The fix also excluded a crashed worker that alone had the memory for the version, so the publication failed at once. `test_a_publication_waits_for_the_only_worker_with_enough_memory` showed it in CI.
+Workers are now excluded only in favor of others with enough memory.

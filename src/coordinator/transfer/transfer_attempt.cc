@@ -364,11 +364,20 @@ std::vector<const NodeRecord*> TransferAttempt::ListUsableWorkers() const {
 std::set<std::string> TransferAttempt::SelectExclusions(std::set<std::string> workers,
                                                         size_t tolerated_count) const {
   for (const std::string& worker : excluded_workers_) workers.erase(worker);
+  if (workers.empty()) return {};
+  // Only a worker with enough memory, or with as much, can replace them.
+  uint64_t required_bytes = 0;
+  for (const auto& [name, node] : membership_.GetNodes()) {
+    if (workers.contains(name))
+      required_bytes = std::max(required_bytes, node.identity.memory_limit_bytes);
+  }
+  required_bytes = std::min(required_bytes, step_ == Task::INSPECT ? 0 : EstimateTaskMemory());
   const size_t count = workers.size() + excluded_workers_.size();
   const size_t other_count =
       std::ranges::count_if(ListEligibleWorkers(membership_), [&](const NodeRecord* node) {
         const std::string& name = node->identity.name;
-        return !workers.contains(name) && !excluded_workers_.contains(name);
+        return !workers.contains(name) && !excluded_workers_.contains(name) &&
+               node->identity.memory_limit_bytes >= required_bytes;
       });
   if (other_count == 0 || (count > tolerated_count && count >= other_count)) return {};
   return workers;
