@@ -130,23 +130,20 @@ class HistoryChecker {
                          *slice.baseline.metric, "the job has");
   }
 
-  // Relaxes the baseline if a hit starts or ends. A new one displaces other items in the lists and
-  // in the plays, and an old one has made its days easy to predict. Exchanged ids keep the top
-  // share.
+  // Relaxes the baseline if a hit ends, since it has made its days easy to predict. Exchanged ids
+  // keep the top share. A rise excuses nothing: a few wrong ids look like an album.
   static void ApplyHits(Slice& slice) {
     SliceRecord& baseline = slice.baseline;
     if (!slice.job.top_pair_share || !baseline.top_pair_share) return;
     const double share = *slice.job.top_pair_share;
     const double usual_share = *baseline.top_pair_share;
-    const double factor = share < (1 - kMaxMetricDrop) * usual_share
-                              ? share / usual_share
-                              : std::min(1.0, 1 - share + usual_share);
+    if (share >= (1 - kMaxMetricDrop) * usual_share) return;
+    const double factor = share / usual_share;
     if (baseline.metric) *baseline.metric *= factor;
     // Exchanged users dilute a small top share, which is no sign of a hit that had many repeats.
     constexpr double kMaxRepeatsPerHitPair = 5;
     if (baseline.repeat_ratio)
-      *baseline.repeat_ratio *=
-          std::max(factor, 1 - kMaxRepeatsPerHitPair * std::abs(share - usual_share));
+      *baseline.repeat_ratio *= std::max(factor, 1 - kMaxRepeatsPerHitPair * (usual_share - share));
   }
 
   // A release or a launch adds unknown pairs, and a holiday removes known ones. Only wrong ids turn
@@ -171,12 +168,6 @@ class HistoryChecker {
     const double share = version_share * slice.job.known_pair_share.value_or(1);
     const double rate = version_share * slice.job.known_pair_rate.value_or(0) / activity_;
     double kept_share = share / *baseline.known_pair_share;
-    // An album of a few items may displace other pairs.
-    const auto pair_count =
-        static_cast<double>(slice.counts.known_pair_count + slice.counts.unknown_pair_count);
-    const auto release_count = static_cast<double>(slice.counts.items.release_pair_count);
-    if (!arrived.IsSignificant() && release_count < pair_count)
-      kept_share *= pair_count / (pair_count - release_count);
     if (!slice.name_suffix.empty() || kept_share >= kMinKnownShareRatio * ComputeRetention(slice))
       kept_share = std::max(kept_share, rate / *baseline.known_pair_rate);
     return DecideCheck(

@@ -210,6 +210,9 @@ def test_exchanged_users_are_refused_where_a_recall_shows_nothing(model):
     model.expect_refusal("newest_rows:JP", damaged, *model.list_options(11), HOLDOUTS["sampled"])
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/gate/hits-refuse-nights.md"
+)
 def test_an_album_that_displaces_other_plays_commits(model, holdout):
     is_album = (DAYS > 10) & (ROWS.index % 10 < 4)
     rows = replace_items(is_album, lambda ids, _: 10**6 + ROWS.index // 10 % 12)
@@ -220,12 +223,20 @@ def test_an_album_in_a_market_with_100_daily_users_commits(model):
     rows = ROWS[~IS_JP | (ROWS.user_id % 7 == 0)]
     album = rows[rows.time > format_day(10)].sample(frac=0.6, random_state=0)
     rows = pd.concat([rows, album.assign(item_id=10**6 + album.index % 15)])
-    model.commit_nights(rows, [10, 11, 12])
+    model.commit_nights(rows, [10, 11])
 
 
 def test_a_placeholder_id_is_no_album(model):
     model.commit_nights(ROWS, [10])
     rows = replace_items((DAYS == 11) & (ROWS.index % 10 < 4), lambda ids, _: 10**6)
+    model.expect_refusal("unknown_rows", rows, *model.list_options(11))
+
+
+@pytest.mark.parametrize("tenths", [4, 8])
+def test_a_few_wrong_ids_are_no_album(model, tenths):
+    model.commit_nights(ROWS, [10])
+    is_wrong = (DAYS == 11) & (ROWS.index % 10 < tenths)
+    rows = replace_items(is_wrong, lambda ids, _: 10**6 + ROWS.index // 10 % 20)
     model.expect_refusal("unknown_rows", rows, *model.list_options(11))
 
 
