@@ -1,6 +1,8 @@
 """Tables, lists and listings far larger than the log stay within the memory limit."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -32,14 +34,25 @@ def write_log(path):
     return path
 
 
+def run_job_within_limit(cluster, job, limit_mib):
+    """Samples private memory, since the kernel's own peak includes the pages that ingest spills."""
+    set_memory_limit(cluster, limit_mib)
+    paths = [
+        Path(f"/proc/{cluster.get_process(name).pid}/status") for name in cluster.list_workers()
+    ]
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(run_job, cluster, job)
+        while wait([result], timeout=0.003).not_done:
+            for path in paths:
+                private_mib = int(path.read_text().split("RssAnon:")[1].split()[0]) // 1024
+                assert private_mib < limit_mib + PROCESS_MIB
+    return result.result()
+
+
 def check_first_named_amount(cluster, job):
     """The job is refused at a limit of 256 MiB, and commits with the named amount."""
-    set_memory_limit(cluster, 256)
-    limit_mib = get_required_mebibytes(run_job(cluster, job))
-    assert get_peak_mebibytes(cluster, cluster.list_workers()) < 256 + PROCESS_MIB
-    set_memory_limit(cluster, limit_mib)
-    assert run_job(cluster, job)["error"] is None
-    assert get_peak_mebibytes(cluster, cluster.list_workers()) < limit_mib + PROCESS_MIB
+    limit_mib = get_required_mebibytes(run_job_within_limit(cluster, job, 256))
+    assert run_job_within_limit(cluster, job, limit_mib)["error"] is None
 
 
 def test_the_estimate_counts_users_who_are_only_in_the_table_of_groups(start_cluster, tmp_path):

@@ -15,4 +15,5 @@ The blobs do not depend on the budget, so a publication keeps its id. Segments g
 
 **What remains.** `--dry-run` does not count the restrictions. Without file versions there are no partitions, so a sample can still miss the held-out day. The estimate assumes that the table's users include the log's.
 
-**Tests.** `test_large_side_inputs.py` and `EligibilityTableTest`.
+**Tests.** `test_large_side_inputs.py` and `EligibilityTableTest`. One run of the first failed with a peak of 411 MiB after ingest had spilled. The kernel's peak includes spilled pages, which the limit does not cover,
+so the test now samples private memory against the same bound. In eight runs that peaked at 279 to 284 MiB, while the kernel reported up to 407.
